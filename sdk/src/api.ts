@@ -70,6 +70,7 @@ export type Reason =
   | 'reverted'
   | 'reference_used'
   | 'too_many_references'
+  | 'redeemed'
 /**
  * Why a call, or one item of it, has no result. This is the `data` of the JSON-RPC error.
  */
@@ -131,6 +132,46 @@ export type Refusal =
         step: number
         format: number
       }
+    }
+/**
+ * A numbered seat.
+ */
+export type Seat =
+  | {
+      state: 'free'
+    }
+  | {
+      state: 'reserved'
+      /**
+       * The only one who can get it.
+       */
+      account: Address
+      /**
+       * When that ends, in seconds since 1970.
+       */
+      until: number
+    }
+  | {
+      state: 'sold'
+      /**
+       * Its owner.
+       */
+      account: Address
+      /**
+       * What its buyer paid, if the event recorded that.
+       */
+      paid?: number | null
+      /**
+       * What a refund must pay for it.
+       */
+      refundPrice: number
+    }
+  | {
+      state: 'redeemed'
+      /**
+       * Its owner.
+       */
+      account: Address
     }
 /**
  * Names an order, in 1 to 100 characters of ASCII without spaces. One that begins with `@LEDGER/` is kept by that
@@ -464,6 +505,38 @@ export interface Methods {
        * What was read.
        */
       value?: Address | null
+      /**
+       * The point in the chain at which it had exactly this value.
+       */
+      asOf: AsOf
+    }
+  }
+  /**
+   * Whether a numbered seat is free, reserved, sold or redeemed, if there is such a seat. For many seats, ask an indexer.
+   */
+  sb_getSeat: {
+    params: {
+      /**
+       * A ticketing ledger.
+       */
+      ledger: Name
+      /**
+       * The event.
+       */
+      event: Name
+      /**
+       * The seat, counting from 1.
+       */
+      seat: number
+    }
+    /**
+     * Something read from a ledger's state.
+     */
+    result: {
+      /**
+       * What was read.
+       */
+      value?: Seat | null
       /**
        * The point in the chain at which it had exactly this value.
        */
@@ -1130,9 +1203,13 @@ export interface Event {
    */
   limit?: number | null
   /**
-   * What a refund must pay for one seat: the highest price that it has had.
+   * What a refund must pay for a seat whose price is not recorded: the highest price that the event has had.
    */
   refundPrice: number
+  /**
+   * Whether a seat that is sold now keeps its price, for a refund.
+   */
+  recordsPrices?: boolean
 }
 /**
  * One seller's offer of an item on a marketplace ledger.

@@ -2,25 +2,27 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use rusqlite::{Connection, Row, ToSql, params};
 use sb_client::ApiError;
-use sb_execution::kinds::Ticketing;
-use sb_protocol::{MAX_AMOUNT, Name, action::kind};
+use sb_execution::kinds::{Event, Ticketing};
+use sb_protocol::{Genesis, MAX_AMOUNT, Name, action::kind, wire};
 
 use crate::api::{
-    Alarm, AsOf, DEFAULT_LIMIT, Entry, GetAlarms, GetHistory, GetHoldings, GetOrders, GetSales, Holding,
-    Holdings, MAX_LIMIT, Page, Sales,
+    Alarm, AsOf, DEFAULT_LIMIT, Entry, Feed, GetAlarms, GetFeed, GetHistory, GetHolders, GetHoldings,
+    GetOrders, GetSales, GetSeatMap, Holders, Holding, Holdings, MAX_LIMIT, Page, Sales, SeatMap,
 };
 use crate::database::{self, name, rows};
-use crate::holdings::is_covered;
+use crate::holdings::{REDEEMED, is_covered};
 use crate::opening::{Opening, count};
-use crate::{history, replay, sales, tokens};
+use crate::{feed, history, replay, sales, seats, tokens};
 
 pub(crate) struct Snapshot<'a> {
     database: &'a Connection,
     opening: &'a Opening,
     kinds: BTreeMap<Name, Name>,
+    /// Whether its chains are known to have been replaced.
+    is_outdated: bool,
     pub(crate) as_of: AsOf,
 }
 
@@ -33,7 +35,7 @@ struct Paging {
 
 impl<'a> Snapshot<'a> {
     /// `database` must be in a transaction.
-    pub(crate) fn new(database: &'a Connection, opening: &'a Opening) -> Result<Self> {
+    pub(crate) fn new(database: &'a Connection, opening: &'a Opening, is_outdated: bool) -> Result<Self> {
         let (mut kinds, mut heights) = (BTreeMap::new(), BTreeMap::new());
         let times_ms: Vec<u64> = rows(database, "SELECT * FROM ledgers", [], |row| {
             kinds.insert(name(row, "ledger")?, name(row, "kind")?);
@@ -41,7 +43,7 @@ impl<'a> Snapshot<'a> {
             Ok(row.get("sealed_at_ms")?)
         })?;
         let as_of = AsOf { time_ms: times_ms.into_iter().min().unwrap_or(0), heights };
-        Ok(Self { database, opening, kinds, as_of })
+        Ok(Self { database, opening, kinds, is_outdated, as_of })
     }
 
     pub(crate) fn holdings(&self, GetHoldings { account }: GetHoldings) -> Result<Holdings> {
@@ -72,9 +74,9 @@ impl<'a> Snapshot<'a> {
 
         let mut holdings = Vec::new();
         for ([ledger, kind, asset], amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
-            let sql = "SELECT seat FROM seats WHERE (account, ledger, event) = (?, ?, ?) ORDER BY seat";
-            let event = params![account.0, ledger.as_str(), asset.as_str()];
-            let seats = rows(self.database, sql, event, |row| Ok(row.get(0)?))?;
+            let seats = seats::of_owner(self.database, account, ledger, asset, MAX_AMOUNT)?;
+            let of_kind = seats.into_iter().filter(|&(_, is_redeemed)| is_redeemed == (kind == REDEEMED));
+            let seats = of_kind.map(|(seat, _)| seat).collect();
             holdings.push(Holding { ledger, kind, asset, amount, seats });
         }
         let mut all = Holdings { holdings, tokens: Vec::new(), not_covered };
@@ -103,18 +105,63 @@ impl<'a> Snapshot<'a> {
     }
 
     pub(crate) fn sales(&self, GetSales { ledger, event, before, limit }: GetSales) -> Result<Sales> {
-        let refusal = || ApiError::InvalidRequest(format!("{ledger} is not a built-in ticketing ledger"));
-        ensure!(self.kinds.get(&ledger) == Some(&kind::TICKETING), refusal());
+        self.event(ledger, event)?;
         let opening = self.opening.of(ledger, kind::TICKETING)?;
-        let stored = |key| replay::stored(self.database, &opening, ledger, &key);
-        ensure!(!stored(Ticketing::event(event))?.is_empty(), ApiError::NotFound);
-
+        let seats_left =
+            count(&replay::stored(self.database, &opening, ledger, &Ticketing::seats_left(event))?);
         let subject = params![ledger.as_str(), event.as_str()];
         let takings = sales::takings(self.database, ledger, event)?;
         let sql = "SELECT bundles.* FROM sales JOIN bundles USING (position)
             WHERE ledger = ? AND event = ? AND sales.position < ? ORDER BY sales.position DESC LIMIT ?";
         let bundles = self.bundles(sql, subject, Paging { before, limit })?;
-        Ok(Sales { seats_left: count(&stored(Ticketing::seats_left(event))?), takings, bundles })
+        Ok(Sales { seats_left, takings, bundles })
+    }
+
+    pub(crate) fn seat_map(&self, question: GetSeatMap) -> Result<SeatMap> {
+        let Event { numbered, seats, .. } = self.event(question.ledger, question.event)?;
+        ensure!(numbered, ApiError::InvalidRequest(format!("{} has no numbered seats", question.event)));
+        seats::map(self.database, question, seats)
+    }
+
+    pub(crate) fn holders(&self, GetHolders { ledger, event, after, limit }: GetHolders) -> Result<Holders> {
+        self.event(ledger, event)?;
+        let Genesis { users, least_balance, .. } = &self.opening.genesis;
+        let has_no_rows = event == Genesis::SEASON_PASS && (!users.is_empty() || *least_balance > 0);
+        let refusal = || format!("the genesis gives {event} to its test accounts, which are not listed");
+        ensure!(!has_no_rows, ApiError::InvalidRequest(refusal()));
+        seats::holders(self.database, ledger, event, after, checked(limit)?)
+    }
+
+    pub(crate) fn feed(&self, GetFeed { account, ledger, event, after, limit }: GetFeed) -> Result<Feed> {
+        let refusal = "a restore or an override has replaced the chains, and the index has not gone back: see its troubles";
+        ensure!(!self.is_outdated, anyhow!(ApiError::Forked).context(refusal));
+        // After a restore the event may be gone too, and the cursor then gives the better error.
+        let from = feed::position_after(self.database, after)?;
+        let subject = match (account, ledger, event) {
+            (None, None, None) => feed::Subject::All,
+            (Some(account), None, None) => feed::Subject::Account(account),
+            (None, Some(ledger), Some(event)) => {
+                self.event(ledger, event).map(|_| feed::Subject::Event(ledger, event))?
+            }
+            _ => bail!(ApiError::InvalidRequest(
+                "give an `account`, or a `ledger` and an `event`, or none of them".into()
+            )),
+        };
+        let (mut entries, has_more) = feed::read(self.database, subject, from, checked(limit)?)?;
+        for entry in &mut entries {
+            let is_not_covered = |ledger: &Name| !self.kinds.get(ledger).copied().is_some_and(is_covered);
+            entry.not_covered = entry.bundle.heights.keys().copied().filter(is_not_covered).collect();
+        }
+        Ok(Feed { next: entries.last().map(|entry| entry.cursor).or(after), entries, has_more })
+    }
+
+    fn event(&self, ledger: Name, event: Name) -> Result<Event> {
+        let refusal = || ApiError::InvalidRequest(format!("{ledger} is not a built-in ticketing ledger"));
+        ensure!(self.kinds.get(&ledger) == Some(&kind::TICKETING), refusal());
+        let opening = self.opening.of(ledger, kind::TICKETING)?;
+        let record = replay::stored(self.database, &opening, ledger, &Ticketing::event(event))?;
+        ensure!(!record.is_empty(), ApiError::NotFound);
+        Ok(wire::decode(&record)?)
     }
 
     pub(crate) fn alarms(&self, GetAlarms { before, limit }: GetAlarms) -> Result<Page<Alarm>> {
@@ -137,15 +184,20 @@ impl<'a> Snapshot<'a> {
         paging: Paging,
         read: fn(&Row) -> Result<T>,
     ) -> Result<Page<T>> {
-        let (before, limit) =
-            (paging.before.unwrap_or(u64::MAX).min(MAX_AMOUNT), paging.limit.unwrap_or(DEFAULT_LIMIT));
-        let refusal = || ApiError::InvalidRequest(format!("`limit` must be from 1 to {MAX_LIMIT}"));
-        ensure!((1..=MAX_LIMIT).contains(&limit), refusal());
-        let (limit, with_one_more) = (limit as usize, limit + 1);
+        let (before, limit) = (paging.before.unwrap_or(u64::MAX).min(MAX_AMOUNT), checked(paging.limit)?);
+        let with_one_more = limit + 1;
         let parameters = [subject, params![before, with_one_more]].concat();
         let found: Vec<(u64, T)> =
             rows(self.database, sql, &*parameters, |row| Ok((row.get(0)?, read(row)?)))?;
         let next = (found.len() > limit).then(|| found[limit - 1].0);
         Ok(Page { entries: found.into_iter().take(limit).map(|(_, entry)| entry).collect(), next })
     }
+}
+
+/// The most entries of a page that asks for `limit`.
+fn checked(limit: Option<u64>) -> Result<usize> {
+    let (limit, refusal) =
+        (limit.unwrap_or(DEFAULT_LIMIT), || format!("`limit` must be from 1 to {MAX_LIMIT}"));
+    ensure!((1..=MAX_LIMIT).contains(&limit), ApiError::InvalidRequest(refusal()));
+    Ok(limit as usize)
 }

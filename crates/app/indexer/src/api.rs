@@ -8,10 +8,16 @@ use jsonrpsee::ws_client::WsClientBuilder;
 use sb_protocol::{Address, BundleId, Certificate, Hash, Name, Reference, SignedHeader, Step, text};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub use crate::feed::Cursor;
+
 /// The entries of a page, unless it is given a `limit`.
 pub const DEFAULT_LIMIT: u64 = 50;
 /// The most entries of a page.
 pub const MAX_LIMIT: u64 = 500;
+/// The most seats in one [`SeatMap`].
+pub const MAX_MAP_SEATS: u64 = 200_000;
+/// The most seats that are listed for one [`Holder`].
+pub const MAX_HOLDER_SEATS: u64 = 500;
 pub(crate) const MAX_ANSWER_BYTES: u32 = 64 << 20;
 
 /// The parameters of a call, and through them the call itself.
@@ -122,7 +128,7 @@ pub struct Tokens {
 pub struct Holding {
     /// The ledger.
     pub ledger: Name,
-    /// `money`, `points`, `tickets`, `items`, or `listed` for items that are for sale.
+    /// `money`, `points`, `tickets`, `redeemed` for tickets that are used, `items`, or `listed` for items that are for sale.
     pub kind: Name,
     /// The event or item. It is empty for money and points.
     pub asset: Name,
@@ -243,6 +249,153 @@ pub struct Takings {
     pub refunded: u64,
     /// What holders got for the seats that were refunded or given back to the organizer, less what they paid for that.
     pub paid_back: u64,
+}
+
+/// The state of each of an event's numbered seats.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
+pub struct GetSeatMap {
+    /// A ticketing ledger.
+    pub ledger: Name,
+    /// The event.
+    pub event: Name,
+    /// Where the map begins, if not at seat 1.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub first_seat: Option<u64>,
+    /// How many seats it has, if not all the rest or [`MAX_MAP_SEATS`].
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub count: Option<u64>,
+}
+
+impl Question for GetSeatMap {
+    const NAME: &'static str = "sb_getSeatMap";
+    type Value = SeatMap;
+}
+
+/// A run of an event's seats.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct SeatMap {
+    /// How many the event has in all.
+    pub seats: u64,
+    /// The seat of the first letter.
+    pub first_seat: u64,
+    /// A letter for each: `.` if it is free, `c` if it is in a cart, `s` if it is sold, and `r` if it is redeemed.
+    pub map: String,
+}
+
+/// The accounts that have an event's tickets, used or not.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetHolders {
+    /// A ticketing ledger.
+    pub ledger: Name,
+    /// The event.
+    pub event: Name,
+    /// The [`Holders::next`] of the page before.
+    #[serde(default)]
+    pub after: Option<Address>,
+    /// The most entries.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub limit: Option<u64>,
+}
+
+impl Question for GetHolders {
+    const NAME: &'static str = "sb_getHolders";
+    type Value = Holders;
+}
+
+/// Some of an event's holders.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holders {
+    /// In the order of their addresses.
+    pub entries: Vec<Holder>,
+    /// The `after` that gives the others, if there are any.
+    pub next: Option<Address>,
+}
+
+/// One account's tickets of one event.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Holder {
+    /// The account.
+    pub account: Address,
+    /// How many are unused.
+    pub tickets: u64,
+    /// How many are used.
+    pub redeemed: u64,
+    /// The unused ones among its lowest [`MAX_HOLDER_SEATS`] numbered seats.
+    pub seats: Vec<u64>,
+    /// The used ones among those.
+    pub redeemed_seats: Vec<u64>,
+}
+
+/// The applied bundles, oldest first: those of one account, those of one event, or else all.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetFeed {
+    /// Only those in this account's [history](GetHistory), with only its own changes.
+    #[serde(default)]
+    pub account: Option<Address>,
+    /// The ticketing ledger of the `event`.
+    #[serde(default)]
+    pub ledger: Option<Name>,
+    /// Only those with a step of this event.
+    #[serde(default)]
+    pub event: Option<Name>,
+    /// The cursor of the last entry that the reader has. Without one, the feed begins at the genesis.
+    #[serde(default)]
+    pub after: Option<Cursor>,
+    /// The most entries.
+    #[serde(default, deserialize_with = "text::optional_number")]
+    pub limit: Option<u64>,
+}
+
+impl Question for GetFeed {
+    const NAME: &'static str = "sb_getFeed";
+    type Value = Feed;
+}
+
+/// Some of a feed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Feed {
+    /// Oldest first.
+    pub entries: Vec<FeedEntry>,
+    /// The `after` of the next call.
+    pub next: Option<Cursor>,
+    /// Whether that would give entries at once.
+    pub has_more: bool,
+}
+
+/// A bundle, and what it has changed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct FeedEntry {
+    /// The `after` that gives the later ones.
+    pub cursor: Cursor,
+    /// The bundle.
+    #[serde(flatten)]
+    pub bundle: Entry,
+    /// Each holding that it has changed, once.
+    pub changes: Vec<Change>,
+    /// Those of its ledgers whose changes are not listed: EVM ledgers, and those of a team's own kind.
+    pub not_covered: Vec<Name>,
+}
+
+/// What one bundle has added to one [`Holding`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The ledger.
+    pub ledger: Name,
+    /// Whose holding it is.
+    pub account: Address,
+    /// As [`Holding::kind`].
+    pub kind: Name,
+    /// As [`Holding::asset`].
+    pub asset: Name,
+    /// Below zero for what it has taken, and never zero.
+    pub change: i64,
 }
 
 /// The alarms that have been raised.

@@ -8,28 +8,40 @@ use rusqlite::{Connection, OptionalExtension, Params, Row, params, types::FromSq
 use sb_protocol::{Block, BundleId, Genesis, Hash, Hasher, LedgerInfo, Name, Network, SignedHeader, wire};
 
 use crate::api::{Alarm, Tip};
+use crate::feed;
 use crate::rewind::{self, Mark};
 use crate::unpinned::{self, Unpinned};
 
 const SCHEMA: &str = include_str!("schema.sql");
 const VERSION: u32 = 2;
 /// The tables that are made from the chains: those whose rows change, and those that only grow by `position`.
-pub(crate) const STATE: [&str; 9] =
-    ["ledgers", "unpinned", "holdings", "seats", "tokens", "more_tokens", "counted", "state", "takings"];
-pub(crate) const LISTS: [&str; 5] = ["bundles", "history", "orders", "sales", "corrections"];
+pub(crate) const STATE: [&str; 10] = [
+    "ledgers",
+    "unpinned",
+    "holdings",
+    "seats",
+    "marked_seats",
+    "tokens",
+    "more_tokens",
+    "counted",
+    "state",
+    "takings",
+];
+pub(crate) const LISTS: [&str; 7] =
+    ["bundles", "history", "orders", "sales", "event_steps", "changes", "corrections"];
 
-/// A power cut may lose the last cuts, which are then read again, but never part of one. The cache has 256 MiB, and
+/// A cut is on disk before a reader sees it: one that is read again after a power cut could list its bundles in another
+/// order, and the feed's cursors would then be refused. The cache has 256 MiB, and
 /// the log is folded into the file at about that size, so that a page which changes often is copied once.
 /// Without recursive triggers, a row that `REPLACE` removes could not be put back.
-const SETTINGS: &str =
-    "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA recursive_triggers = ON;
+const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA recursive_triggers = ON;
     PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 65536;";
 
 /// Opens or makes the database, for its one writer.
 pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<Connection> {
     let mut connection = Connection::open(path)?;
     connection.execute_batch(SETTINGS)?;
-    connection.set_prepared_statement_cache_capacity(48);
+    connection.set_prepared_statement_cache_capacity(64);
     let database = connection.transaction()?;
     let version: u32 = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
     ensure!([0, VERSION].contains(&version), "another release made it: remove it, and it is built again");
@@ -47,7 +59,13 @@ pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<
 }
 
 fn make_tables(database: &Connection, network: &Network) -> Result<()> {
+    // A table that is set aside takes its indexes, and their names, with it.
+    let sql = "SELECT name FROM sqlite_schema WHERE name IN ('holders', 'sold_seats') AND tbl_name LIKE 'replaced%'";
+    for index in rows(database, sql, [], |row| Ok(row.get::<_, String>(0)?))? {
+        database.execute_batch(&format!("DROP INDEX {index}"))?;
+    }
     database.execute_batch(SCHEMA)?;
+    feed::note_gap(database)?;
     list_ledgers(database, network)
 }
 

@@ -9,6 +9,7 @@ use sb_protocol::{Address, Block, BundleId, Name, Network, wire};
 
 use crate::api::Entry;
 use crate::database::{self, execute};
+use crate::feed::{self, Changes};
 use crate::order::{Placed, as_they_ran};
 use crate::sales;
 use crate::transfers::Transfer;
@@ -19,9 +20,11 @@ pub(crate) fn store(
     network: &Network,
     blocks: &[Block],
     transfers: &[Transfer],
+    changes: &Changes,
     split: &HashSet<BundleId>,
 ) -> Result<()> {
     let mut position = database::next_position(database)?;
+    let mut feed = feed::Writer::new(database)?;
     let mut parties = Vec::new();
     let mut named_in_logs = HashMap::<BundleId, Vec<Address>>::new();
     transfers.iter().for_each(|it| named_in_logs.entry(it.bundle).or_default().extend([it.from, it.to]));
@@ -38,6 +41,7 @@ pub(crate) fn store(
                 params![&*step.data, step.from.0, position],
             )?;
         }
+        feed.add(position, &part.id, changes)?;
         sales::store(database, network, &part.bundle, position)?;
         parties.extend(steps.iter().flat_map(|step| [(step.from, position), (step.to, position)]));
         parties.extend(named_in_logs.get(&part.id).into_iter().flatten().map(|&account| (account, position)));

@@ -6,7 +6,8 @@ use sb_protocol::{Address, Name, action::kind};
 
 const MONEY: Name = Name::new("money");
 const POINTS: Name = Name::new("points");
-const TICKETS: Name = Name::new("tickets");
+pub(crate) const TICKETS: Name = Name::new("tickets");
+pub(crate) const REDEEMED: Name = Name::new("redeemed");
 const ITEMS: Name = Name::new("items");
 const LISTED: Name = Name::new("listed");
 
@@ -33,7 +34,7 @@ impl Owned {
         let (kinds, asset): (&[Name], _) = match ledger_kind {
             kind::PAYMENTS => (&[MONEY], Name::default()),
             kind::LOYALTY => (&[POINTS], Name::default()),
-            kind::TICKETING => (&[TICKETS], asset),
+            kind::TICKETING => (&[TICKETS, REDEEMED], asset),
             kind::MARKETPLACE => (&[ITEMS, LISTED], asset),
             _ => (&[], asset),
         };
@@ -43,6 +44,7 @@ impl Owned {
     pub(crate) fn key(&self) -> Key {
         match self.kind {
             TICKETS => Ticketing::tickets(self.asset, self.account),
+            REDEEMED => Ticketing::redeemed(self.asset, self.account),
             ITEMS => Marketplace::owned(self.asset, self.account),
             LISTED => Marketplace::listed(self.asset, self.account),
             _ => Money::balance(self.account),

@@ -18,6 +18,7 @@ pub mod api;
 mod cut;
 mod database;
 mod disk;
+mod feed;
 mod follower;
 mod history;
 mod holdings;
@@ -30,6 +31,7 @@ mod replay;
 mod reserve;
 mod rewind;
 mod sales;
+mod seats;
 mod server;
 mod source;
 mod standards;
@@ -116,6 +118,8 @@ struct Shared {
     retention_s: AtomicU32,
     /// Why a ledger, or the indexer itself, makes no progress just now.
     troubles: Mutex<BTreeMap<Name, String>>,
+    /// Whether a chain has been replaced, and the index has not gone back so far.
+    is_outdated: AtomicBool,
     is_stopping: AtomicBool,
 }
 
@@ -140,6 +144,7 @@ impl Indexer {
             retention_s: network.retention_s.unwrap_or_default().into(),
             files,
             troubles: Mutex::default(),
+            is_outdated: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         });
 

@@ -5,32 +5,39 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use rusqlite::{Connection, params};
 use sb_execution::{
-    CellView, Effect, Key, Keys, Range, References, Rulebook, State, Verdict, kinds::Ticketing,
+    CellView, Effect, Key, Keys, Range, References, Rulebook, State, Verdict,
+    kinds::{Seat, Ticketing},
 };
-use sb_protocol::{Address, Block, Bundle, LedgerInfo, Name, Network, Step, wire};
+use sb_protocol::{Block, Bundle, LedgerInfo, Name, Network, Step, wire};
 
+use crate::api::Change;
 use crate::cut::parts;
 use crate::database::{self, execute};
+use crate::feed::Changes;
 use crate::holdings::{Owned, is_covered};
 use crate::opening::{LedgerOpening, Opening, count};
+use crate::seats::{self, Place};
 
+/// Returns what each bundle has changed.
 pub(crate) fn store(
     database: &Connection,
     opening: &Opening,
     network: &Network,
     blocks: &[Block],
-) -> Result<()> {
-    let rulebook = &Rulebook::standard();
+) -> Result<Changes> {
+    let (rulebook, mut changes) = (&Rulebook::standard(), Changes::new());
     for ledger in network.ledgers.iter().filter(|ledger| is_covered(ledger.kind)) {
         let opening = opening.of(ledger.name, ledger.kind)?;
         let mut replay = Replay { database, network, rulebook, ledger, opening, touched: HashMap::new() };
         for block in blocks.iter().filter(|block| block.seal.header.ledger == ledger.name) {
             let place = || format!("replaying block {} of {}", block.seal.header.height, ledger.name);
-            parts(block).try_for_each(|part| replay.run(&part.bundle)).with_context(place)?;
+            for part in parts(block) {
+                replay.run(&part.bundle, changes.entry(part.id).or_default()).with_context(place)?;
+            }
         }
         replay.touched.iter().try_for_each(|(key, value)| replay.save(key, value))?;
     }
-    Ok(())
+    Ok(changes)
 }
 
 /// The value of a key that is not [`Owned`].
@@ -57,16 +64,11 @@ struct Replay<'a> {
 
 enum Value {
     Counter { amount: u64, owned: Option<Owned> },
-    Cell { before: Bytes, now: Bytes, seat: Option<Seat> },
-}
-
-struct Seat {
-    event: Name,
-    number: u64,
+    Cell { before: Bytes, now: Bytes, seat: Option<Place> },
 }
 
 impl Replay<'_> {
-    fn run(&mut self, bundle: &Bundle) -> Result<()> {
+    fn run(&mut self, bundle: &Bundle, changes: &mut Vec<Change>) -> Result<()> {
         let (network, ledger) = (self.network, self.ledger.name);
         bundle.check_form(network)?;
         self.rulebook.check_part(network, bundle, ledger)?;
@@ -91,8 +93,11 @@ impl Replay<'_> {
             match (self.touched.get_mut(&key), effect) {
                 (_, Effect::Read) => {}
                 _ if References::has_counter(&key) => {}
-                (Some(Value::Counter { amount, .. }), Effect::Add(more)) => {
-                    *amount = amount.strict_add_signed(more)
+                (Some(Value::Counter { amount, owned }), Effect::Add(change)) => {
+                    *amount = amount.strict_add_signed(change);
+                    if let Some(Owned { account, kind, asset }) = owned.filter(|_| change != 0) {
+                        changes.push(Change { ledger, account, kind, asset, change });
+                    }
                 }
                 (Some(Value::Cell { now, .. }), Effect::Write(written)) => *now = written,
                 _ => unreachable!("built-in rules keep to their keys"),
@@ -109,7 +114,7 @@ impl Replay<'_> {
             let (first, event) = (u64::from(step.seat), step.asset);
             let mut seats = if first == 0 { 0..0 } else { first..first + step.amount };
             let seat =
-                seats.find(|&it| Ticketing::seat(event, it) == *key).map(|number| Seat { event, number });
+                seats.find(|&it| Ticketing::seat(event, it) == *key).map(|number| Place { event, number });
             return Ok(Value::Cell { now: before.clone(), before, seat });
         }
         let parties = [step.from, step.to].into_iter().chain(bundle.payment_of(step).map(|it| it.payee));
@@ -139,18 +144,8 @@ impl Replay<'_> {
             Value::Counter { amount, owned: None } => save(&wire::encode(amount)),
             Value::Cell { before, now, .. } if before == now => Ok(()),
             Value::Cell { now, seat: None, .. } => save(now),
-            Value::Cell { before, now, seat: Some(Seat { event, number }) } => {
-                let changes = [
-                    (before, "DELETE FROM seats WHERE (account, ledger, event, seat) = (?, ?, ?, ?)"),
-                    (now, "INSERT INTO seats VALUES (?, ?, ?, ?)"),
-                ];
-                for (owner, sql) in changes.into_iter().filter(|(owner, _)| !owner.is_empty()) {
-                    execute(
-                        database,
-                        sql,
-                        params![wire::decode::<Address>(owner)?.0, ledger, event.as_str(), number],
-                    )?;
-                }
+            Value::Cell { before, now, seat: Some(place) } => {
+                seats::store(database, self.ledger.name, place, before, now)?;
                 save(now)
             }
         }
@@ -169,6 +164,7 @@ impl State for Replay<'_> {
 
     fn cell(&self, key: &Key) -> CellView {
         let Value::Cell { now, .. } = &self.touched[key] else { unreachable!("it is a cell's key") };
-        CellView { value: now.clone(), ..CellView::default() }
+        // A part that has landed met no reservation that was still in force.
+        CellView { value: Seat::shown_at(key, now.clone(), u32::MAX), ..CellView::default() }
     }
 }

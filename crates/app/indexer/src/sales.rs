@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail};
 use rusqlite::{Connection, params};
 use sb_execution::kinds::{Event, Ticketing};
-use sb_protocol::action::{BUY_TICKET, EARN, GIVE_TICKET, REFUND_TICKET, SELL_TICKET, TRANSFER, kind};
+use sb_protocol::action::{
+    BUY_TICKET, EARN, GIVE_TICKET, REFUND_TICKET, RETURN_TICKET, SELL_TICKET, TRANSFER, kind,
+};
 use sb_protocol::{Address, Bundle, MAX_AMOUNT, Name, Network, Step, wire};
 
 use crate::api::Takings;
@@ -32,13 +34,17 @@ pub(crate) fn store(database: &Connection, network: &Network, bundle: &Bundle, p
     const ADD: &str = "INSERT INTO takings VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT DO UPDATE SET
         sold = min(sold + ?4, ?8), paid = min(paid + ?5, ?8),
         refunded = min(refunded + ?6, ?8), paid_back = min(paid_back + ?7, ?8)";
-    let is_sale = |step: &&Step| [BUY_TICKET, SELL_TICKET, REFUND_TICKET].contains(&step.action);
-    for step in bundle.steps.iter().filter(is_sale).filter(|step| sells_tickets(network, step)) {
+    for step in bundle.steps.iter().filter(|step| !step.asset.is_empty() && sells_tickets(network, step)) {
+        if ![BUY_TICKET, SELL_TICKET, REFUND_TICKET, RETURN_TICKET].contains(&step.action) {
+            let row = params![step.ledger.as_str(), step.asset.as_str(), position];
+            execute(database, "INSERT OR IGNORE INTO event_steps VALUES (?, ?, ?)", row)?;
+            continue;
+        }
         list(database, step, position)?;
         // A free seat brings no money of any kind.
         let Some(payment) = bundle.payment_of(step) else { continue };
         let [sold, paid, refunded, paid_back] = match step.action {
-            REFUND_TICKET => [0, 0, step.amount, payment.amount],
+            REFUND_TICKET | RETURN_TICKET => [0, 0, step.amount, payment.amount],
             _ => [step.amount, payment.amount, 0, 0],
         };
         let (ledger, event, money) = (step.ledger.as_str(), step.asset.as_str(), payment.ledger.as_str());
@@ -108,11 +114,16 @@ fn corrections<'a>(
         match (sale.action, payment) {
             (BUY_TICKET | SELL_TICKET, Some(it)) if it.from == it.to => correct(it, -1, 0),
             (REFUND_TICKET, Some(it)) if it.from == it.to || sale.from == sale.to => correct(it, 0, -1),
+            // Only the holder signs a return, and may name a payment from anyone.
+            (RETURN_TICKET, Some(it)) if it.from == it.to || it.from != organizer_of(sale)? => {
+                correct(it, 0, -1)
+            }
             _ => {}
         }
         // Where seats go back to the organizer, whatever else passes between the two counts too.
         let (holder, organizer) = match sale.action {
             REFUND_TICKET => (sale.to, sale.from),
+            RETURN_TICKET if !unnamed.is_empty() => (sale.from, organizer_of(sale)?),
             GIVE_TICKET if !unnamed.is_empty() && organizer_of(sale)? == sale.to => (sale.from, sale.to),
             _ => continue,
         };

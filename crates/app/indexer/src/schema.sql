@@ -23,6 +23,17 @@ CREATE TABLE IF NOT EXISTS seats (
     PRIMARY KEY (account, ledger, event, seat)
 ) STRICT, WITHOUT ROWID;
 
+-- These two list an event's holders and its sold seats.
+CREATE INDEX IF NOT EXISTS holders ON holdings (ledger, asset, account) WHERE kind IN ('tickets', 'redeemed') AND amount > 0;
+
+CREATE INDEX IF NOT EXISTS sold_seats ON seats (ledger, event, seat);
+
+-- The seats that are reserved until some time, which may have passed, or else redeemed.
+CREATE TABLE IF NOT EXISTS marked_seats (
+    ledger TEXT, event TEXT, seat INTEGER, reserved_until_s INTEGER,
+    PRIMARY KEY (ledger, event, seat)
+) STRICT, WITHOUT ROWID;
+
 -- What the transfers on EVM ledgers add up to, in 32 or 40 bytes of two's complement. `id` is empty for an ERC-20 token.
 CREATE TABLE IF NOT EXISTS tokens (
     account BLOB, ledger TEXT, contract BLOB, id BLOB, change BLOB,
@@ -63,6 +74,18 @@ CREATE TABLE IF NOT EXISTS sales (
     ledger TEXT, event TEXT, position INTEGER,
     PRIMARY KEY (ledger, event, position)
 ) STRICT, WITHOUT ROWID;
+
+-- The other bundles that have a step of an event, and are not in `sales` at first.
+CREATE TABLE IF NOT EXISTS event_steps (
+    ledger TEXT, event TEXT, position INTEGER,
+    PRIMARY KEY (ledger, event, position)
+) STRICT, WITHOUT ROWID;
+
+-- What each bundle has changed, in the nodes' binary encoding. `digest` covers its id, and those of all before it.
+CREATE TABLE IF NOT EXISTS changes (position INTEGER PRIMARY KEY, digest BLOB, changes BLOB) STRICT;
+
+-- A release without the feed has stored the bundle at this position, so `changes` and `event_steps` are whole only after it.
+CREATE TABLE IF NOT EXISTS feed_gaps (position INTEGER PRIMARY KEY) STRICT;
 
 CREATE TABLE IF NOT EXISTS takings (
     ledger TEXT, event TEXT, money TEXT, sold INTEGER, paid INTEGER, refunded INTEGER, paid_back INTEGER,

@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -32,6 +33,9 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     register(&mut methods, |snapshot, question| snapshot.history(question));
     register(&mut methods, |snapshot, question| snapshot.orders(question));
     register(&mut methods, |snapshot, question| snapshot.sales(question));
+    register(&mut methods, |snapshot, question| snapshot.seat_map(question));
+    register(&mut methods, |snapshot, question| snapshot.holders(question));
+    register(&mut methods, |snapshot, question| snapshot.feed(question));
     register(&mut methods, |snapshot, question| snapshot.alarms(question));
     let look = Arc::new(move || observe(&shared, |_| Ok(())));
     match start(listener, methods, look, SILENCE) {
@@ -68,9 +72,9 @@ fn start(
 fn register<Q: Question + 'static>(methods: &mut RpcModule<Shared>, read: Reader<Q>) {
     let registered = methods.register_blocking_method(Q::NAME, move |parameters, shared, _| {
         answer(&shared, parameters.as_str().unwrap_or("{}"), read).map_err(|error| {
-            match error.downcast::<ApiError>() {
-                Ok(refusal) => refusal.into(),
-                Err(error) => {
+            match error.downcast_ref::<ApiError>() {
+                Some(refusal) => ErrorObjectOwned::owned(refusal.code(), error.to_string(), Some(refusal)),
+                None => {
                     ErrorObjectOwned::owned(ErrorCode::InternalError.code(), format!("{error:#}"), None::<()>)
                 }
             }
@@ -89,7 +93,7 @@ fn answer<Q: Question>(shared: &Shared, parameters: &str, read: Reader<Q>) -> Re
 fn observe<T>(shared: &Shared, read: impl FnOnce(&Snapshot) -> Result<T>) -> Result<Answer<T>> {
     let mut connection = Connection::open_with_flags(&shared.database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     let database = connection.transaction()?;
-    let snapshot = Snapshot::new(&database, &shared.opening)?;
+    let snapshot = Snapshot::new(&database, &shared.opening, shared.is_outdated.load(Relaxed))?;
     Ok(Answer {
         value: read(&snapshot)?,
         disk: disk::measure(&database, &shared.database, snapshot.as_of.time_ms)?,

@@ -136,6 +136,7 @@ impl Writer<'_> {
     /// it is kept as it is, with a trouble. Returns once it has gone back, or the indexer stops.
     fn go_back(&mut self, replaced: Tip) -> Result<()> {
         self.tasks = JoinSet::new();
+        self.shared.is_outdated.store(true, Relaxed);
         let mut stored_alarm = None;
         while !self.shared.is_stopping.load(Relaxed) {
             let network = self.shared.files.network()?;
@@ -152,6 +153,7 @@ impl Writer<'_> {
                 Ok(mark) => {
                     database::go_back(&database, &network, alarm, mark)?;
                     database.commit()?;
+                    self.shared.is_outdated.store(false, Relaxed);
                     self.shared.troubles().remove(&ITSELF);
                     break;
                 }
@@ -266,8 +268,8 @@ impl Writer<'_> {
         let database = self.connection.transaction()?;
         rewind::record(&database, self.shared.retention_s(), || {
             tokens::store(&database, blocks, &transfers)?;
-            replay::store(&database, &self.shared.opening, &self.network, blocks)?;
-            history::store(&database, &self.network, blocks, &transfers, &self.waiting.split)?;
+            let changes = replay::store(&database, &self.shared.opening, &self.network, blocks)?;
+            history::store(&database, &self.network, blocks, &transfers, &changes, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
         let added = blocks.iter().flat_map(parts).count() as u64;

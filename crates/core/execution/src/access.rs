@@ -57,6 +57,8 @@ pub struct Access<'a> {
     pub(crate) declared: Option<Keys>,
     /// Whether no open part stands in the way of a write.
     pub(crate) may_overwrite: bool,
+    /// When the part's bundle expires, in seconds since 1970.
+    pub(crate) expires_at: u32,
 }
 
 impl<'a> Access<'a> {
@@ -82,6 +84,7 @@ impl<'a> Access<'a> {
             later_changes: HashMap::default(),
             declared: None,
             may_overwrite: false,
+            expires_at: 0,
         }
     }
 

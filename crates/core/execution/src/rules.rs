@@ -261,6 +261,7 @@ pub(crate) fn run_steps<K: AsRef<[Key]>>(
     access: &mut Access,
     mut keys: impl FnMut(&Step, Option<Payment>) -> K,
 ) -> Result<(), (u8, Halt)> {
+    access.expires_at = bundle.expires_at;
     bundle.part(ledger).try_for_each(|(number, step)| {
         let payment = bundle.payment_of(step);
         rules.execute(step, payment, keys(step, payment).as_ref(), access).map_err(|halt| (number, halt))

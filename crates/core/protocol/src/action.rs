@@ -36,8 +36,21 @@ pub const CLOSE_SALE: Name = Name::new("close-sale");
 /// Ticketing: `from`, who must be the organizer of `asset`, allows that again.
 pub const OPEN_SALE: Name = Name::new("open-sale");
 /// Ticketing: `from`, who must be the organizer of `asset`, takes `amount` tickets back from `to`, and puts them on
-/// sale again; numbered ones start at `seat`. The `payment` gives `to` the highest price that the event has had.
+/// sale again; numbered ones start at `seat`. The `payment` gives `to` the [recorded](RECORD_PRICES) price of each
+/// seat, or else the highest that the event has had.
 pub const REFUND_TICKET: Name = Name::new("refund-ticket");
+/// Ticketing: `from`, who must be the organizer of `asset`, keeps `amount` seats from `seat` on for `to`, until this step's
+/// bundle expires. The sale need not be open.
+pub const RESERVE_SEATS: Name = Name::new("reserve-seats");
+/// Ticketing: `from`, who must be the organizer of `asset`, ends that sooner.
+pub const RELEASE_SEATS: Name = Name::new("release-seats");
+/// Ticketing: `from`, who must be the organizer of `asset`, has each numbered seat that is sold from now on keep its price.
+pub const RECORD_PRICES: Name = Name::new("record-prices");
+/// Ticketing: `from` puts `amount` of its tickets of `asset` on sale again, if `payment` gives it `price` for each; numbered
+/// ones start at `seat`. Without a `price` and a `payment` it asks nothing.
+pub const RETURN_TICKET: Name = Name::new("return-ticket");
+/// Ticketing: `from` uses `amount` of its tickets of `asset`, for good; numbered ones start at `seat`.
+pub const REDEEM_TICKET: Name = Name::new("redeem-ticket");
 
 /// Marketplace: `from` creates, and owns, `amount` of the new item `asset`.
 pub const CREATE_ITEM: Name = Name::new("create-item");

@@ -237,14 +237,21 @@ impl Bundle {
     /// Checks that a network in this `format` knows all its steps.
     pub fn check_format(&self, network: &Network, format: u16) -> Result<(), Refusal> {
         // A team's own kind of ledger may have had an action of this name all along.
-        let sells_tickets = |step: &Step| {
-            step.action == action::SELL_TICKET
-                && network.ledger(step.ledger).is_some_and(|it| it.kind == action::kind::TICKETING)
-        };
+        let is_ticketing =
+            |step: &Step| network.ledger(step.ledger).is_some_and(|it| it.kind == action::kind::TICKETING);
         (1..).zip(&self.steps).try_for_each(|(number, step)| {
-            let first = match step {
+            let first = match step.action {
                 _ if step.expects_log() => since::EXPECTED_LOGS,
-                _ if sells_tickets(step) => since::SIGNED_SALES,
+                action::SELL_TICKET if is_ticketing(step) => since::SIGNED_SALES,
+                action::RESERVE_SEATS
+                | action::RELEASE_SEATS
+                | action::RECORD_PRICES
+                | action::RETURN_TICKET
+                | action::REDEEM_TICKET
+                    if is_ticketing(step) =>
+                {
+                    since::CARTS_AND_DOORS
+                }
                 _ => return Ok(()),
             };
             (format >= first).then_some(()).ok_or(Refusal::NotSwitched { step: number, format: first })

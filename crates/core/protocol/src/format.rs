@@ -73,6 +73,8 @@ pub mod since {
     pub const SHORT_RECORDS: u16 = 11;
     /// A ticketing ledger takes `sell-ticket` steps.
     pub const SIGNED_SALES: u16 = 11;
+    /// A ticketing ledger reserves seats, records their prices, and lets holders return and redeem tickets.
+    pub const CARTS_AND_DOORS: u16 = 11;
     /// A ledger signs a block's own section by itself, for the proof of a single's place.
     pub const PLACE_PROOFS: u16 = 11;
 }

@@ -46,7 +46,7 @@ reasons! {
     InsufficientFunds = "insufficient_funds",
     /// The event has too few seats left, or the seller has too few items listed.
     SoldOut = "sold_out",
-    /// A numbered seat has an owner already.
+    /// A numbered seat has an owner already, or is reserved for someone else.
     SeatTaken = "seat_taken",
     /// The event has no such seat, or the step and the event disagree on whether seats are numbered.
     NoSuchSeat = "no_such_seat",
@@ -54,7 +54,8 @@ reasons! {
     NotFound = "not_found",
     /// An event or item of that name exists already, or an Ethereum transaction's nonce has been used.
     AlreadyExists = "already_exists",
-    /// The signer, or the holder who is to be refunded, does not own the tickets or items that it would give up.
+    /// The signer, or the holder who is to be refunded, does not own the tickets or items that it would give up. Or the
+    /// seats that are to be released are not reserved for that account.
     NotOwned = "not_owned",
     /// Only the ledger's issuer may issue, grant, revoke, set the cap or name the next issuer, and only the one
     /// who is named may become it.
@@ -82,7 +83,7 @@ reasons! {
     /// A single was answered before its ledger's archives had it, and the ledger then lost its disks. It has
     /// no effect, whatever was said of it before. Sign a new one.
     Lost = "lost",
-    /// Only an event's organizer may change its sale, or refund its tickets.
+    /// Only an event's organizer may change its sale, reserve its seats, or refund its tickets.
     NotOrganizer = "not_organizer",
     /// The organizer has closed the sale.
     SaleClosed = "sale_closed",
@@ -94,6 +95,8 @@ reasons! {
     ReferenceUsed = "reference_used",
     /// The ledger remembers as many references as its cap allows.
     TooManyReferences = "too_many_references",
+    /// The ticket for a numbered seat has been used.
+    Redeemed = "redeemed",
 }
 
 impl Reason {

@@ -62,7 +62,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
         ]
         .concat()
     });
-    assert_eq!(tally.actions.len(), 26, "every action lands: {:?}", tally.actions);
+    assert_eq!(tally.actions.len(), 31, "every action lands: {:?}", tally.actions);
     assert!(tally.healthy_singles.count() > tally.transactions / 10 && tally.pruned_statuses > 0, "{tally}");
 }
 

@@ -1,7 +1,9 @@
 //! The indexer against chains that are written by hand. `superbuilder`'s tests run it against real ones.
 
+mod feed;
 mod gateway;
 mod sales;
+mod seats;
 mod tokens;
 
 use std::net::TcpListener;
@@ -500,6 +502,7 @@ async fn the_index_outlasts_a_restore_to_before_it_began_to_record_the_way_back(
     assert!(stage.history(ALICE).await.contains(&stage.id(&payment(ALICE, 1))), "the index is emptied");
     let answer = stage.ask(GetAlarms::default()).await;
     assert!(answer.troubles[&Name::new("indexer")].contains("chains that have been replaced"));
+    assert!(stage.try_to_ask(api::GetFeed::default()).await.unwrap_err().to_string().contains("a restore"));
     assert_eq!((answer.as_of.heights[&MONEY], stage.owns(ALICE).await), (2, [97, 0]));
 
     // Another restore brings back the first blocks.

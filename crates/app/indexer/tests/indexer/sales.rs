@@ -18,6 +18,10 @@ fn refund(holder: Address, payment: u8) -> Step {
     Step { action: action::REFUND_TICKET, payment, ..give(SELLER, holder) }
 }
 
+fn return_for(price: u64) -> Step {
+    Step { action: action::RETURN_TICKET, price, ..Step::buy_ticket(TICKETS, ALICE, EVENT, 1, 1) }
+}
+
 fn free_seat() -> Step {
     Step { action: action::SELL_TICKET, ..give(SELLER, ALICE) }
 }
@@ -55,6 +59,8 @@ async fn the_takings_come_to_what_the_organizer_has_kept() {
         (vec![vec![pay(SELLER, ALICE, 10), refund(ALICE, 1), pay(ALICE, SELLER, 4)]], [2, 20, 1, 6]),
         (vec![vec![pay(ALICE, ALICE, 10), refund(ALICE, 1), pay(ALICE, SELLER, 4)]], [2, 24, 1, 0]),
         (vec![vec![pay(ALICE, SELLER, 7), Step { price: 7, payment: 1, ..free_seat() }]], [3, 27, 0, 0]),
+        (vec![vec![pay(SELLER, ALICE, 3), return_for(3)]], [2, 20, 1, 3]),
+        (vec![vec![pay(BOB, ALICE, 3), return_for(3)]], [2, 20, 1, 0]),
         (vec![vec![free_seat()]], [2, 20, 0, 0]),
         (vec![purchase(SELLER).steps], [3, 20, 0, 0]),
         (vec![vec![pay(BOB, ALICE, 3), give(ALICE, BOB)]], [2, 20, 0, 0]),

@@ -8,8 +8,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    EncodedBlock, Event, Head, Health, Hex, Item, Listing, Method, NetworkInfo, Reading, Report, Simulation,
-    Submission, Subscription, Traffic, Value, bounded,
+    EncodedBlock, Event, Head, Health, Hex, Item, Listing, Method, NetworkInfo, Reading, Report, Seat,
+    Simulation, Submission, Subscription, Traffic, Value, bounded,
 };
 use crate::eth::{EthCall, EthResult};
 
@@ -211,6 +211,17 @@ methods! {
         #[serde(deserialize_with = "text::number")]
         seat: u32,
     } -> Reading<Option<Address>>;
+
+    /// Whether a numbered seat is free, reserved, sold or redeemed, if there is such a seat. For many seats, ask an indexer.
+    "sb_getSeat": GetSeat {
+        /// A ticketing ledger.
+        ledger: Name,
+        /// The event.
+        event: Name,
+        /// The seat, counting from 1.
+        #[serde(deserialize_with = "text::number")]
+        seat: u32,
+    } -> Reading<Option<Seat>>;
 
     /// An event's terms and the seats left, if there is such an event.
     "sb_getEvent": GetEvent {

@@ -101,8 +101,40 @@ pub struct Event {
     pub closed: bool,
     /// The most tickets that one account may hold, if there is a limit.
     pub limit: Option<u64>,
-    /// What a refund must pay for one seat: the highest price that it has had.
+    /// What a refund must pay for a seat whose price is not recorded: the highest price that the event has had.
     pub refund_price: u64,
+    /// Whether a seat that is sold now keeps its price, for a refund.
+    #[serde(default)]
+    pub records_prices: bool,
+}
+
+/// A numbered seat.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "state", rename_all = "camelCase", rename_all_fields = "camelCase")]
+pub enum Seat {
+    /// It is for sale.
+    Free,
+    /// It is in a cart.
+    Reserved {
+        /// The only one who can get it.
+        account: Address,
+        /// When that ends, in seconds since 1970.
+        until: u32,
+    },
+    /// Its ticket is unused.
+    Sold {
+        /// Its owner.
+        account: Address,
+        /// What its buyer paid, if the event recorded that.
+        paid: Option<u64>,
+        /// What a refund must pay for it.
+        refund_price: u64,
+    },
+    /// Its ticket has been used.
+    Redeemed {
+        /// Its owner.
+        account: Address,
+    },
 }
 
 /// One seller's offer of an item on a marketplace ledger.

@@ -17,6 +17,8 @@ pub struct Event {
     pub numbered: bool,
     /// What its organizer has decided since creating it.
     pub sale: Sale,
+    /// Whether a seat that is sold now keeps its price. Only numbered ones can.
+    pub records_prices: bool,
 }
 
 /// The state of an event's sale. The default is that of a new event.
@@ -31,7 +33,7 @@ pub struct Sale {
 }
 
 impl Event {
-    /// What a refund pays for a seat. The ledger does not know what each holder paid, and none may get less than that.
+    /// What a refund pays for a seat whose price is not recorded. No holder may get less than was paid.
     pub fn refund_price(&self) -> u64 {
         self.terms.price.max(self.sale.highest_price)
     }
@@ -56,6 +58,18 @@ impl Event {
             is_right.then_some(()).ok_or(Reason::WrongAmount)?;
         }
         Ok(step.to)
+    }
+
+    /// Checks that `payment` gives `holder` exactly `amount`, in money that the event takes.
+    pub(super) fn check_paid_back(
+        &self,
+        holder: Address,
+        amount: Option<u64>,
+        payment: Option<Payment>,
+    ) -> Result<(), Reason> {
+        let Some(payment) = payment else { return Ok(()) };
+        Terms { payee: holder, ..self.terms.clone() }.check_money(&payment)?;
+        (amount == Some(payment.amount)).then_some(()).ok_or(Reason::WrongAmount)
     }
 
     pub(super) fn check_organizer(&self, step: &Step) -> Result<(), Reason> {
@@ -84,22 +98,26 @@ enum Rest {
     Counted,
     Numbered,
     Managed { numbered: bool, sale: Sale },
+    Recording(Sale),
 }
 
 impl From<Stored> for Event {
     fn from(Stored { terms, seats, rest }: Stored) -> Self {
+        let records_prices = matches!(rest, Rest::Recording(_));
         let (numbered, sale) = match rest {
             Rest::Counted => (false, Sale::default()),
             Rest::Numbered => (true, Sale::default()),
             Rest::Managed { numbered, sale } => (numbered, sale),
+            Rest::Recording(sale) => (true, sale),
         };
-        Self { terms, seats, numbered, sale }
+        Self { terms, seats, numbered, sale, records_prices }
     }
 }
 
 impl From<Event> for Stored {
-    fn from(Event { terms, seats, numbered, sale }: Event) -> Self {
+    fn from(Event { terms, seats, numbered, sale, records_prices }: Event) -> Self {
         let rest = match numbered {
+            _ if records_prices => Rest::Recording(sale),
             _ if sale != Sale::default() => Rest::Managed { numbered, sale },
             false => Rest::Counted,
             true => Rest::Numbered,

@@ -5,6 +5,7 @@ mod evm;
 mod marketplace;
 mod money;
 mod refunds;
+mod seat;
 mod ticketing;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ pub use marketplace::Marketplace;
 pub use money::{Money, Programme};
 pub use refunds::review_refunds;
 use sb_protocol::{Address, Genesis, Name, Payment, Reason, Step, action::kind, wire};
+pub use seat::{Seat, Standing};
 use serde::{Deserialize, Serialize};
 pub use ticketing::Ticketing;
 

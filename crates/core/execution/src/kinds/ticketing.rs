@@ -4,15 +4,16 @@ use sb_protocol::{
     Address, Genesis, Name, Payment, Reason, Step,
     action::{
         BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_NUMBERED_EVENT, GIVE_TICKET, MAX_ADJACENT_SEATS,
-        OPEN_SALE, REFUND_TICKET, SELL_TICKET, SET_LIMIT, SET_PRICE,
+        OPEN_SALE, RECORD_PRICES, REDEEM_TICKET, REFUND_TICKET, RELEASE_SEATS, RESERVE_SEATS, RETURN_TICKET,
+        SELL_TICKET, SET_LIMIT, SET_PRICE,
     },
 };
-use smallvec::smallvec;
+use smallvec::{SmallVec, smallvec};
 
-use super::{Event, Sale, Terms, accounts, cell, merchant_assets, unknown_action};
+use super::{Event, Sale, Seat, Standing, Terms, accounts, cell, merchant_assets, seat, unknown_action};
 use crate::{Access, BadStep, Field, Halt, Key, Keys, Opening, Rules};
 
-/// Events, whose seats are sold, handed on and refunded.
+/// Events, whose seats are reserved, sold, handed on, refunded and redeemed.
 #[derive(Debug, Clone, Copy)]
 pub struct Ticketing;
 
@@ -27,38 +28,61 @@ impl Ticketing {
         Key::of_asset(1, event)
     }
 
-    /// The counter of an account's tickets for an event, numbered ones included.
+    /// The counter of an account's unused tickets for an event, numbered ones included.
     pub fn tickets(event: Name, owner: Address) -> Key {
         Key::within_asset(2, event, &owner.0)
     }
 
-    /// The cell with the [`Address`] of a numbered seat's owner.
+    /// The counter of those that it has used.
+    pub fn redeemed(event: Name, owner: Address) -> Key {
+        Key::within_asset(7, event, &owner.0)
+    }
+
+    /// The cell with a numbered [`Seat`].
     pub fn seat(event: Name, number: u64) -> Key {
-        Key::within_asset(131, event, &number.to_be_bytes())
+        Key::within_asset(seat::TAG, event, &number.to_be_bytes())
     }
 }
 
-/// Gives `seats` to `to`, if each belongs to `from`. A seat that is for sale belongs to nobody.
-fn move_seats(
+/// What `judge` makes of each of `seats`.
+fn read_seats<T>(
     state: &mut Access,
     seats: &[Key],
-    from: Option<Address>,
-    to: Option<Address>,
-) -> Result<(), Halt> {
+    judge: impl Fn(Option<Seat>) -> Result<T, Reason>,
+) -> Result<SmallVec<[T; 4]>, Halt> {
     // A seat that is surely another's decides the matter, even if the one before it is held.
-    let mut held = Ok(());
-    for &seat in seats {
-        match state.read(seat) {
-            Ok(owner) if owner == from => {}
-            Ok(_) => return Err(Halt::No(if from.is_none() { Reason::SeatTaken } else { Reason::NotOwned })),
+    let (mut found, mut held) = (SmallVec::new(), Ok(()));
+    for &key in seats {
+        match state.read(key) {
+            Ok(seat) => found.push(judge(seat)?),
             Err(halt) => held = Err(halt),
         }
     }
-    held?;
-    seats.iter().try_for_each(|&seat| match to {
-        Some(owner) => state.write(seat, &owner),
-        None => state.delete(seat),
+    held.map(|()| found)
+}
+
+/// Puts `record` in `seats`, if each is free for its account.
+fn take_seats(state: &mut Access, seats: &[Key], record: Seat) -> Result<(), Halt> {
+    let is_free = |seat: Option<Seat>| seat.is_none_or(|it| it.is_free_for(record.account));
+    read_seats(state, seats, |seat| is_free(seat).then_some(()).ok_or(Reason::SeatTaken))?;
+    seats.iter().try_for_each(|&key| state.write(key, &record))
+}
+
+/// The recorded price of each of `seats`, if `owner` has an unused ticket for each.
+fn prices_paid(
+    state: &mut Access,
+    seats: &[Key],
+    owner: Address,
+) -> Result<SmallVec<[Option<u64>; 4]>, Halt> {
+    read_seats(state, seats, |seat| match seat.filter(|it| it.account == owner).map(|it| it.standing) {
+        Some(Standing::Sold { paid }) => Ok(paid),
+        Some(Standing::Redeemed) => Err(Reason::Redeemed),
+        _ => Err(Reason::NotOwned),
     })
+}
+
+fn empty(state: &mut Access, seats: &[Key]) -> Result<(), Halt> {
+    seats.iter().try_for_each(|&key| state.delete(key))
 }
 
 /// Adds to an account's `tickets`, within the event's limit.
@@ -82,11 +106,16 @@ impl Rules for Ticketing {
                 Field::check(step, &[To, Asset, Amount], &[Seat])
             }
             SELL_TICKET => Field::check(step, &[To, Asset, Amount, Price, Payment], &[Seat]),
+            RETURN_TICKET if step.price != 0 || step.payment != 0 => {
+                Field::check(step, &[Asset, Amount, Price, Payment], &[Seat])
+            }
+            RETURN_TICKET | REDEEM_TICKET => Field::check(step, &[Asset, Amount], &[Seat]),
+            RESERVE_SEATS | RELEASE_SEATS => Field::check(step, &[To, Asset, Amount, Seat], &[]),
             GIVE_TICKET => Field::check(step, &[To, Asset, Amount], &[Seat]),
             REFUND_TICKET => Field::check(step, &[To, Asset, Amount, Payment], &[Seat]),
             SET_PRICE => Field::check(step, &[Asset, Price], &[]),
             SET_LIMIT => Field::check(step, &[Asset], &[Amount]),
-            CLOSE_SALE | OPEN_SALE => Field::check(step, &[Asset], &[]),
+            CLOSE_SALE | OPEN_SALE | RECORD_PRICES => Field::check(step, &[Asset], &[]),
             _ => Err(unknown_action(step)),
         }
     }
@@ -102,6 +131,10 @@ impl Rules for Ticketing {
             SELL_TICKET => smallvec![Self::event(event), Self::seats_left(event), tickets(step.to)],
             GIVE_TICKET => smallvec![Self::event(event), tickets(step.from), tickets(step.to)],
             REFUND_TICKET => smallvec![Self::event(event), tickets(step.to), Self::seats_left(event)],
+            RETURN_TICKET => smallvec![Self::event(event), tickets(step.from), Self::seats_left(event)],
+            REDEEM_TICKET => {
+                smallvec![Self::event(event), tickets(step.from), Self::redeemed(event, step.from)]
+            }
             CREATE_EVENT | CREATE_NUMBERED_EVENT => smallvec![Self::event(event), Self::seats_left(event)],
             _ => smallvec![Self::event(event)],
         };
@@ -123,36 +156,80 @@ impl Rules for Ticketing {
             (CREATE_EVENT | CREATE_NUMBERED_EVENT, None, &[event, seats_left]) => {
                 let numbered = step.action == CREATE_NUMBERED_EVENT;
                 let (terms, sale) = (Terms::set_by(step), Sale::default());
-                state.write(event, &Event { terms, seats: step.amount, numbered, sale })?;
+                state.write(
+                    event,
+                    &Event { terms, seats: step.amount, numbered, sale, records_prices: false },
+                )?;
                 state.credit(seats_left, step.amount)
             }
             (_, None, _) => Err(Reason::NotFound.into()),
             (BUY_TICKET | SELL_TICKET, Some(event), &[_, seats_left, tickets, ref seats @ ..]) => {
                 let buyer = event.buyer(step, payment)?;
                 event.check_seats(step)?;
-                move_seats(state, seats, None, Some(buyer))?;
+                let price = if step.action == BUY_TICKET { event.terms.price } else { step.price };
+                let standing = Standing::Sold { paid: event.records_prices.then_some(price) };
+                take_seats(state, seats, Seat { account: buyer, standing })?;
                 state.debit(seats_left, step.amount, Reason::SoldOut)?;
                 hand_over(state, &event, tickets, step.amount)
             }
             (GIVE_TICKET, Some(event), &[_, from, to, ref seats @ ..]) => {
                 event.check_seats(step)?;
-                move_seats(state, seats, Some(step.from), Some(step.to))?;
+                for (&key, paid) in seats.iter().zip(prices_paid(state, seats, step.from)?) {
+                    state.write(key, &Seat { account: step.to, standing: Standing::Sold { paid } })?;
+                }
                 state.debit(from, step.amount, Reason::NotOwned)?;
                 hand_over(state, &event, to, step.amount)
             }
             (REFUND_TICKET, Some(event), &[_, tickets, seats_left, ref seats @ ..]) => {
                 event.check_organizer(step)?;
-                let refund = Terms { payee: step.to, price: event.refund_price(), ..event.terms.clone() };
-                refund.check_purchase(payment, step.amount)?;
+                // Without records the sum is known before any seat is read, and is judged first.
+                if !event.records_prices {
+                    event.check_paid_back(step.to, event.refund_price().checked_mul(step.amount), payment)?;
+                }
                 event.check_seats(step)?;
-                move_seats(state, seats, Some(step.to), None)?;
+                let prices = prices_paid(state, seats, step.to)?;
+                if event.records_prices {
+                    let sum = prices
+                        .iter()
+                        .map(|paid| paid.unwrap_or(event.refund_price()))
+                        .try_fold(0, u64::checked_add);
+                    event.check_paid_back(step.to, sum, payment)?;
+                }
+                empty(state, seats)?;
                 state.shift(tickets, seats_left, step.amount, Reason::NotOwned)
             }
-            (SET_PRICE | SET_LIMIT | CLOSE_SALE | OPEN_SALE, Some(mut event), &[key]) => {
+            (RETURN_TICKET, Some(event), &[_, tickets, seats_left, ref seats @ ..]) => {
+                event.check_paid_back(step.from, step.price.checked_mul(step.amount), payment)?;
+                event.check_seats(step)?;
+                prices_paid(state, seats, step.from)?;
+                empty(state, seats)?;
+                state.shift(tickets, seats_left, step.amount, Reason::NotOwned)
+            }
+            (REDEEM_TICKET, Some(event), &[_, tickets, redeemed, ref seats @ ..]) => {
+                event.check_seats(step)?;
+                prices_paid(state, seats, step.from)?;
+                let used = Seat { account: step.from, standing: Standing::Redeemed };
+                seats.iter().try_for_each(|&key| state.write(key, &used))?;
+                state.shift(tickets, redeemed, step.amount, Reason::NotOwned)
+            }
+            (RESERVE_SEATS | RELEASE_SEATS, Some(event), [_, seats @ ..]) => {
+                event.check_organizer(step)?;
+                event.check_seats(step)?;
+                if step.action == RESERVE_SEATS {
+                    let standing = Standing::Reserved { until_s: state.expires_at };
+                    return take_seats(state, seats, Seat { account: step.to, standing });
+                }
+                let is_in_cart = |seat: &Seat| seat.account == step.to && seat.owner().is_none();
+                read_seats(state, seats, |seat| seat.filter(is_in_cart).ok_or(Reason::NotOwned))?;
+                empty(state, seats)
+            }
+            (SET_PRICE | SET_LIMIT | CLOSE_SALE | OPEN_SALE | RECORD_PRICES, Some(mut event), &[key]) => {
                 event.check_organizer(step)?;
                 match step.action {
                     SET_PRICE => event.set_price(step.price),
                     SET_LIMIT => event.sale.limit = step.amount,
+                    RECORD_PRICES if event.numbered => event.records_prices = true,
+                    RECORD_PRICES => return Err(Reason::NoSuchSeat.into()),
                     action => event.sale.is_closed = action == CLOSE_SALE,
                 }
                 state.write(key, &event)
@@ -167,6 +244,7 @@ impl Rules for Ticketing {
             seats,
             numbered,
             sale: Sale::default(),
+            records_prices: false,
         };
         let endless = merchant_assets(genesis)
             .map(|(merchant, name)| (name, event(merchant, Genesis::MERCHANT_PRICE, Genesis::PLENTY, false)));

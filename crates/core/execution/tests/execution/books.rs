@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use sb_execution::{
     CellView, Effect, Effects, Footprint, Governed, Holds, Key, Range, Rules, State, Verdict,
-    kinds::Marketplace, run,
+    kinds::{Marketplace, Seat},
+    run,
 };
 use sb_protocol::{Failure, Genesis, Name, Reason, Step, action::ANYONE, wire};
 use serde::Serialize;
@@ -22,6 +23,7 @@ pub(crate) struct Books {
     pub(crate) counters: BTreeMap<Key, u64>,
     pub(crate) cells: BTreeMap<Key, Bytes>,
     pub(crate) holds: Holds,
+    pub(crate) time_s: u32,
 }
 
 /// What a row of a table comes to.
@@ -59,7 +61,7 @@ impl Books {
         let opening = rules.opening(&genesis, ledger);
         let counters = opening.counters.filter(|&(_, value)| value > 0).collect();
         let cells = opening.cells.into_iter().collect();
-        Self { ledger, rules: Arc::new(rules), counters, cells, holds: Holds::default() }
+        Self { ledger, rules: Arc::new(rules), counters, cells, holds: Holds::default(), time_s: 0 }
     }
 
     pub(crate) fn keys(&self, steps: &[Step]) -> Vec<Key> {
@@ -141,7 +143,7 @@ impl State for Books {
     }
 
     fn cell(&self, key: &Key) -> CellView {
-        let value = self.cells.get(key).cloned().unwrap_or_default();
+        let value = Seat::shown_at(key, self.cells.get(key).cloned().unwrap_or_default(), self.time_s);
         self.holds.over_cell(key, CellView { value, ..CellView::default() })
     }
 }

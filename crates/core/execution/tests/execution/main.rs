@@ -3,6 +3,7 @@
 mod authority;
 mod books;
 mod cap;
+mod carts;
 mod marketplace;
 mod money;
 mod refusals;

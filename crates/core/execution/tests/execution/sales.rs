@@ -47,7 +47,13 @@ fn sells(buyer: Address, count: i64) -> Outcome {
 #[test]
 fn an_event_whose_sale_was_never_changed_keeps_its_first_encoding() {
     for numbered in [false, true] {
-        let event = Event { terms: terms(SHOP, 10), seats: 5, numbered, sale: Sale::default() };
+        let event = Event {
+            terms: terms(SHOP, 10),
+            seats: 5,
+            numbered,
+            sale: Sale::default(),
+            records_prices: false,
+        };
         let first = wire::encode(&(terms(SHOP, 10), 5_u64, numbered));
         assert_eq!(wire::encode(&event), first);
         assert_eq!(wire::decode::<Event>(&first).unwrap(), event);

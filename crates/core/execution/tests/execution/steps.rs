@@ -15,7 +15,7 @@ pub(crate) const SHOP: Address = Address([3; 20]);
 pub(crate) const ISSUER: Address = Address([4; 20]);
 
 pub(crate) fn bundle(steps: &[Step]) -> Bundle {
-    Bundle { network: NETWORK, steps: steps.to_vec(), expires_at: 0, salt: Salt::default() }
+    Bundle { network: NETWORK, steps: steps.to_vec(), expires_at: 600, salt: Salt::default() }
 }
 
 /// What the steps below ask.

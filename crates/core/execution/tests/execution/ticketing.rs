@@ -32,7 +32,8 @@ fn moves(event: Name, from: Option<Address>, to: Address, count: i64, seats: &[u
 #[test]
 fn creating() {
     let creates = |numbered| {
-        let event = Event { terms: terms(BOB, 7), seats: 3, numbered, sale: Sale::default() };
+        let event =
+            Event { terms: terms(BOB, 7), seats: 3, numbered, records_prices: false, sale: Sale::default() };
         Does(vec![set(Ticketing::event(PLAY), &event), add(Ticketing::seats_left(PLAY), 3)])
     };
     let play = create_event(BOB, PLAY, 3, 7);

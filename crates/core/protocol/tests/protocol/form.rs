@@ -279,13 +279,16 @@ fn an_expected_log_follows_a_call_on_its_ledger_and_needs_format_11() {
 }
 
 #[test]
-fn a_signed_sale_needs_format_11_on_a_ticketing_ledger_alone() {
-    let mut bundle = checkout();
-    bundle.steps[1].action = action::SELL_TICKET;
-    assert_eq!(bundle.check_new(&network(), 11), Ok(()));
-    assert_eq!(bundle.check_new(&network(), 10), Err(NotSwitched { step: 2, format: 11 }));
+fn the_steps_of_a_shop_need_format_11_on_a_ticketing_ledger_alone() {
+    use action::*;
+    for action in [SELL_TICKET, RESERVE_SEATS, RELEASE_SEATS, RECORD_PRICES, RETURN_TICKET, REDEEM_TICKET] {
+        let mut bundle = checkout();
+        bundle.steps[1].action = action;
+        assert_eq!(bundle.check_new(&network(), 11), Ok(()));
+        assert_eq!(bundle.check_new(&network(), 10), Err(NotSwitched { step: 2, format: 11 }));
 
-    let mut other_kinds = network();
-    other_kinds.ledgers.iter_mut().for_each(|ledger| ledger.kind = Name::new("ferry"));
-    assert_eq!(bundle.check_new(&other_kinds, 10), Ok(()));
+        let mut other_kinds = network();
+        other_kinds.ledgers.iter_mut().for_each(|ledger| ledger.kind = Name::new("ferry"));
+        assert_eq!(bundle.check_new(&other_kinds, 10), Ok(()));
+    }
 }

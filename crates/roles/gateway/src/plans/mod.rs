@@ -119,6 +119,7 @@ pub(crate) fn plan(config: &GatewayConfig, format: u16, call: Call) -> Result<Pl
         Call::GetBalance(it) => state::balance(network, &it),
         Call::GetTickets(it) => state::tickets(network, &it),
         Call::GetSeatOwner(it) => state::seat_owner(network, &it),
+        Call::GetSeat(it) => state::seat(network, &it),
         Call::GetEvent(it) => state::event(network, &it),
         Call::GetItems(it) => state::items(network, &it),
         Call::GetListing(it) => state::listing(network, &it),

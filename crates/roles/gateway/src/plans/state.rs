@@ -3,13 +3,13 @@
 use sb_client::{
     ApiError,
     api::{
-        Event, GetBalance, GetEvent, GetItems, GetListing, GetReference, GetSeatOwner, GetTickets, GetValues,
-        Hex, Listing, MayCreate, Reading, Reply, Value,
+        Event, GetBalance, GetEvent, GetItems, GetListing, GetReference, GetSeat, GetSeatOwner, GetTickets,
+        GetValues, Hex, Listing, MayCreate, Reading, Reply, Seat, Value,
     },
 };
 use sb_execution::{
     Authority, Key, References, View,
-    kinds::{self, Marketplace, Money, Terms, Ticketing},
+    kinds::{self, Marketplace, Money, Standing, Terms, Ticketing},
 };
 use sb_group::{Request, Response};
 use sb_protocol::{
@@ -47,9 +47,28 @@ pub(super) fn seat_owner(network: &Network, call: &GetSeatOwner) -> Result<Plan,
     Ok(look(
         ledger,
         vec![Ticketing::seat(call.event, call.seat.into())],
-        |it| cell(&it[0]),
+        |it| Ok(cell::<kinds::Seat>(&it[0])?.and_then(|seat| seat.owner())),
         Reply::GetSeatOwner,
     ))
+}
+
+pub(super) fn seat(network: &Network, call: &GetSeat) -> Result<Plan, ApiError> {
+    let (ledger, number) = (of_kind(network, call.ledger, &[TICKETING])?, u64::from(call.seat));
+    let read = move |values: Vec<Value>| {
+        let has_it = |event: &kinds::Event| event.numbered && (1..=event.seats).contains(&number);
+        let Some(event) = cell(&values[0])?.filter(has_it) else { return Ok(None) };
+        let Some(kinds::Seat { account, standing }) = cell(&values[1])? else { return Ok(Some(Seat::Free)) };
+        Ok(Some(match standing {
+            Standing::Lapsed => Seat::Free,
+            Standing::Reserved { until_s } => Seat::Reserved { account, until: until_s },
+            Standing::Sold { paid } => {
+                Seat::Sold { account, paid, refund_price: paid.unwrap_or(event.refund_price()) }
+            }
+            Standing::Redeemed => Seat::Redeemed { account },
+        }))
+    };
+    let keys = vec![Ticketing::event(call.event), Ticketing::seat(call.event, number)];
+    Ok(look(ledger, keys, read, Reply::GetSeat))
 }
 
 pub(super) fn event(network: &Network, call: &GetEvent) -> Result<Plan, ApiError> {
@@ -57,7 +76,7 @@ pub(super) fn event(network: &Network, call: &GetEvent) -> Result<Plan, ApiError
     let read = |values: Vec<Value>| {
         let Some(event) = cell::<kinds::Event>(&values[0])? else { return Ok(None) };
         let (refund_price, seats_left) = (event.refund_price(), counter(&values[1])?);
-        let kinds::Event { terms, seats, numbered, sale } = event;
+        let kinds::Event { terms, seats, numbered, sale, records_prices } = event;
         let (closed, limit) = (sale.is_closed, Some(sale.limit).filter(|&limit| limit > 0));
         let Terms { payee: organizer, price, accepts } = terms;
         Ok(Some(Event {
@@ -70,6 +89,7 @@ pub(super) fn event(network: &Network, call: &GetEvent) -> Result<Plan, ApiError
             closed,
             limit,
             refund_price,
+            records_prices,
         }))
     };
     Ok(look(

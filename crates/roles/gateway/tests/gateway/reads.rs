@@ -128,7 +128,8 @@ fn a_simulation_foresees_the_veto_of_a_refund_that_needs_its_holder() {
         [(vec![kind::PAYMENTS], None), (vec![kind::PAYMENTS, kind::LOYALTY], Some(vetoed))]
     {
         let terms = Terms { payee: ALICE, price: 10, accepts };
-        let event = Event { terms, seats: 100, numbered: false, sale: Sale::default() };
+        let event =
+            Event { records_prices: false, terms, seats: 100, numbered: false, sale: Sale::default() };
         let cell = CellView { value: wire::encode(&event).into(), ..CellView::default() };
         let call = stage.call(Simulate { bundle: bundle.clone() });
         show(&mut stage, MONEY, 10, 10);

@@ -141,9 +141,13 @@ impl Replica {
     }
 
     fn found_on(file: Configuration) -> Self {
-        let (engine, genesis) = (Box::new(BoxOffice::default()), Box::new(|| Ok(genesis())));
+        Self::found_with(file, CASH, Box::new(BoxOffice::default()))
+    }
+
+    fn found_with(file: Configuration, ledger: Name, engine: Box<dyn EngineKind>) -> Self {
+        let genesis = Box::new(|| Ok(genesis()));
         let setup =
-            LedgerSetup { network: NETWORK, ledger: CASH, slot_ms: 1000, key: key_of(CASH), engine, genesis };
+            LedgerSetup { network: NETWORK, ledger, slot_ms: 1000, key: key_of(ledger), engine, genesis };
         let (setup, disk) = ((setup, SealCheck::accept_all()), Arc::new(MemoryDisk::new()));
         let mut store = Store::create(disk.clone(), StoreConfig::TINY).unwrap();
         let mut replica =
@@ -292,4 +296,36 @@ fn void_rounds_give_back_one_blocks_weight_and_no_more() {
         replica.machine.core.round_vote(link, base).unwrap().vote.vetoes.is_empty()
     };
     assert_eq!((0..9).map(is_held).position(|is_held| !is_held), Some(2 * MAX_WEIGHT / CHECKOUT_WEIGHT));
+}
+
+#[test]
+fn the_built_in_engine_lets_a_reservation_lapse_at_the_cut_and_keeps_that_time_in_its_checkpoints() {
+    use sb_execution::kinds::{Seat, Standing, Ticketing};
+    use sb_protocol::{Bundle, Salt, Step, action};
+
+    let file = Configuration::from(Arc::new(network()));
+    let rules = sb_execution::Rulebook::standard().of_kind(action::kind::TICKETING).unwrap().clone();
+    let mut replica = Replica::found_with(
+        file.with_format(since::CARTS_AND_DOORS),
+        TICKETS,
+        sb_ledger::BuiltIn::kind(rules),
+    );
+    let (show, until_s) = (Name::new("show"), (START_MS / 1000) as u32 + 3);
+    let step = |action| Step { asset: show, amount: 1, ..Step::new(TICKETS, action, ISSUER.address()) };
+    let create = Step { price: 1, accepts: vec![CASH], ..step(action::CREATE_NUMBERED_EVENT) };
+    let reserve = Step { to: ALICE.address(), seat: 1, ..step(action::RESERVE_SEATS) };
+    let reserved = Standing::Reserved { until_s };
+    let blocks = [(vec![create, reserve], reserved), (vec![], reserved), (vec![], Standing::Lapsed)];
+    for (height, (mut steps, standing)) in (1..).zip(blocks) {
+        steps.push(Step { amount: height, ..step(action::SET_LIMIT) });
+        let expires_at = until_s + if height == 1 { 0 } else { 60 };
+        let single = ISSUER.sign(Bundle { network: NETWORK, steps, expires_at, salt: Salt::default() });
+        replica.cut(height, &Arc::new(single.check(&network()).unwrap()));
+        replica.log(Command::Own(LedgerCommand::Seal { height, batches: Vec::new() }));
+
+        let [View::Cell(cell)] = &replica.machine.core.views(&[Ticketing::seat(show, 1)])[..] else {
+            panic!()
+        };
+        assert_eq!(wire::decode::<Seat>(&cell.value).unwrap().standing, standing, "block {height}");
+    }
 }

@@ -158,9 +158,18 @@ impl Judge<'_> {
         let matters = |&(_, usage): &(Key, Use)| usage == Use::Needs || all_matter;
         let keys: Vec<_> =
             steps().flat_map(|step| model::keys(bundle, step)).filter(matters).map(|(key, _)| key).collect();
+        // Reservations may have ended in time for the earlier steps, and too late for the blamed one.
+        let blocks = &self.traces[window.place].blocks;
+        let in_window = &blocks[blocks.partition_point(|it| it.height < window.sealed_height)..];
+        let earliest_ms = || in_window.iter().map(|it| it.start_ms).min().unwrap_or(0);
         let fails_at = |position: u64| {
             let mut run = Run::new(|key| self.value(window.place, key, position));
-            let mut outcomes = bundle.part(ledger).map(|(other, step)| (other, run.step(bundle, step)));
+            let mut outcomes = bundle.part(ledger).map(|(other, step)| {
+                if other == number && reason == Reason::SeatTaken {
+                    run.time_ms = earliest_ms();
+                }
+                (other, run.step(bundle, step))
+            });
             let first = outcomes.find(|(other, reasons)| *other == number || !reasons.is_empty());
             first.is_some_and(|(other, reasons)| other == number && reasons.contains(&reason))
         };

@@ -95,18 +95,23 @@ fn changes<'a>(
     is_possible.then_some(changes)
 }
 
-fn end_of(single: &Bundle, state: impl Fn(&Key) -> Value, minds_room: bool) -> End {
+/// With it come the reservations of others that the single meets, since the ledger's time decides whether those stop it.
+fn end_of(single: &Bundle, state: impl Fn(&Key) -> Value, minds_room: bool) -> (End, Vec<u32>) {
     let mut run = Run::new(&state);
-    for (step, reasons) in single.steps.iter().map(|step| run.step(single, step)).enumerate() {
+    for (step, it) in single.steps.iter().enumerate() {
+        let reasons = run.step(single, it);
         if !reasons.is_empty() {
-            return End::Fails { step, reasons };
+            return (End::Fails { step, reasons }, run.reservations_met);
         }
     }
     if !run.finish() && minds_room {
-        return End::LacksRoom;
+        return (End::LacksRoom, run.reservations_met);
     }
     let effect = |(key, value): (Key, Value)| {
         (key, if key.is_counter() { Value::Count(value.count() - state(&key).count()) } else { value })
     };
-    End::Does(run.writes.into_iter().filter(|(key, _)| *key != Key::Size).map(effect).collect())
+    (
+        End::Does(run.writes.into_iter().filter(|(key, _)| *key != Key::Size).map(effect).collect()),
+        run.reservations_met,
+    )
 }

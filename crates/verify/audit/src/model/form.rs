@@ -5,8 +5,9 @@ use sb_protocol::{
     action::{
         BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CALL, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
         CREATE_NUMBERED_EVENT, DELIST, EARN, EXPECT_LOG, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
-        NAME_ISSUER, OPEN_SALE, RAW, REFERENCE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SELL_TICKET, SET_CAP,
-        SET_LIMIT, SET_PRICE, TRANSFER,
+        NAME_ISSUER, OPEN_SALE, RAW, RECORD_PRICES, REDEEM_TICKET, REFERENCE, REFUND_TICKET, RELEASE_SEATS,
+        RESERVE_SEATS, RETURN_TICKET, REVOKE, RUN_PROGRAMME, SELL_TICKET, SET_CAP, SET_LIMIT, SET_PRICE,
+        TRANSFER,
         kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
 };
@@ -86,8 +87,12 @@ fn fits(step: &Step, kind: Name) -> bool {
         (TICKETING, SELL_TICKET) if step.price != 0 => TO | ASSET | SEAT | PRICE | PAYMENT,
         (TICKETING, GIVE_TICKET | SELL_TICKET) => TO | ASSET | SEAT,
         (TICKETING, REFUND_TICKET) => TO | ASSET | SEAT | PAYMENT,
+        (TICKETING, RETURN_TICKET) if step.price != 0 => ASSET | SEAT | PRICE | PAYMENT,
+        (TICKETING, RETURN_TICKET | REDEEM_TICKET) => ASSET | SEAT,
+        (TICKETING, RESERVE_SEATS | RELEASE_SEATS) if step.seat != 0 => TO | ASSET | SEAT,
         (TICKETING, SET_PRICE) => ASSET | PRICE,
-        (TICKETING, SET_LIMIT | CLOSE_SALE | OPEN_SALE) | (MARKETPLACE, CREATE_ITEM | DELIST) => ASSET,
+        (TICKETING, SET_LIMIT | CLOSE_SALE | OPEN_SALE | RECORD_PRICES)
+        | (MARKETPLACE, CREATE_ITEM | DELIST) => ASSET,
         (MARKETPLACE, BUY_ITEM) => TO | ASSET | PAYMENT,
         (_, REFERENCE) if kind != EVM && !step.data.is_empty() => DATA,
         (_, GRANT | REVOKE | NAME_ISSUER) => TO,
@@ -104,7 +109,7 @@ fn fits(step: &Step, kind: Name) -> bool {
         && uses(ACCEPTS) != step.accepts.is_empty()
         && match step.action {
             GRANT | REVOKE | NAME_ISSUER | BECOME_ISSUER | SET_PRICE | CLOSE_SALE | OPEN_SALE | RAW
-            | REFERENCE | EXPECT_LOG => step.amount == 0,
+            | RECORD_PRICES | REFERENCE | EXPECT_LOG => step.amount == 0,
             EARN | SET_LIMIT | CALL => true,
             _ => step.amount != 0,
         }

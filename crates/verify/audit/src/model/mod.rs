@@ -26,7 +26,10 @@ pub(crate) enum Key {
     Event(Name),
     SeatsLeft(Name),
     Seat(Name, u64),
+    /// What is known of a seat besides its owner.
+    Note(Name, u64),
     Tickets(Name, Address),
+    Redeemed(Name, Address),
     Item(Name),
     Owned(Name, Address),
     Listing(Name, Address),
@@ -56,6 +59,7 @@ impl Key {
             Self::Balance(_)
                 | Self::SeatsLeft(_)
                 | Self::Tickets(..)
+                | Self::Redeemed(..)
                 | Self::Owned(..)
                 | Self::Listed(..)
                 | Self::Reference(_)
@@ -72,6 +76,15 @@ pub(crate) enum Value {
     /// Boxed so that the millions of counts stay small.
     Owner(Box<Address>),
     Terms(Arc<Terms>),
+    Note(Box<Note>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Note {
+    /// For whom, and until which second.
+    Reserved(Address, u32),
+    Paid(u64),
+    Redeemed,
 }
 
 /// Those of an event, a listing or a programme.
@@ -93,6 +106,7 @@ pub(crate) struct Sale {
     pub(crate) limit: Option<u64>,
     /// The highest price so far, if it is above the present one.
     pub(crate) peak: Option<u64>,
+    pub(crate) records_prices: bool,
 }
 
 impl Value {

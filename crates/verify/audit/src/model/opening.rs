@@ -114,7 +114,10 @@ impl<'a> Opening<'a> {
             Key::Cap => Value::of(self.genesis.state_cap_bytes),
             Key::Size => Value::of(self.sizes[&ledger.name]),
             Key::Issuer => Value::Owner(self.genesis.issuer.into()),
-            Key::Programme(_) | Key::Listing(..) | Key::Seat(..) | Key::NextIssuer => Value::Nothing,
+            Key::Programme(_) | Key::Listing(..) | Key::Seat(..) | Key::Note(..) | Key::NextIssuer => {
+                Value::Nothing
+            }
+            Key::Redeemed(..) => Value::of(0),
         }
     }
 

@@ -7,13 +7,14 @@ use sb_protocol::{
     action::{
         ANYONE, BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
         CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
-        NAME_ISSUER, OPEN_SALE, REFERENCE, REFUND_TICKET, REVOKE, RUN_PROGRAMME, SELL_TICKET, SET_CAP,
-        SET_LIMIT, SET_PRICE, TRANSFER,
+        NAME_ISSUER, OPEN_SALE, RECORD_PRICES, REDEEM_TICKET, REFERENCE, REFUND_TICKET, RELEASE_SEATS,
+        RESERVE_SEATS, RETURN_TICKET, REVOKE, RUN_PROGRAMME, SELL_TICKET, SET_CAP, SET_LIMIT, SET_PRICE,
+        TRANSFER,
     },
 };
 use smallvec::SmallVec;
 
-use super::{Key, Sale, Terms, Value, size};
+use super::{Key, Note, Sale, Terms, Value, size};
 
 /// What a step does with a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,6 +57,13 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
         NAME_ISSUER => vec![(NextIssuer, Fills)],
         BECOME_ISSUER => vec![(NextIssuer, Needs), (Issuer, Fills)],
         REFUND_TICKET => vec![(Event(asset), Needs), (Tickets(asset, to), Needs), (SeatsLeft(asset), Fills)],
+        RETURN_TICKET => {
+            vec![(Event(asset), Needs), (Tickets(asset, from), Needs), (SeatsLeft(asset), Fills)]
+        }
+        REDEEM_TICKET => {
+            vec![(Event(asset), Needs), (Tickets(asset, from), Needs), (Redeemed(asset, from), Fills)]
+        }
+        RESERVE_SEATS | RELEASE_SEATS => vec![(Event(asset), Needs)],
         _ if manages_a_sale(step) => vec![(Event(asset), Needs)],
         _ => Vec::new(),
     };
@@ -63,7 +71,7 @@ pub(crate) fn keys(bundle: &Bundle, step: &Step) -> Vec<(Key, Use)> {
     if creates(step) {
         keys.extend([(Grant(from), Needs), (Grant(ANYONE), Needs)]);
     }
-    keys.extend(seats(step).map(|seat| (Seat(asset, seat), Needs)));
+    keys.extend(seats(step).flat_map(|seat| [(Seat(asset, seat), Needs), (Note(asset, seat), Needs)]));
     keys
 }
 
@@ -81,7 +89,7 @@ pub(crate) fn keys_of_part(bundle: &Bundle, ledger: Name) -> Vec<Key> {
 /// Whether `step` may write the cell `key`.
 pub(crate) fn sets(bundle: &Bundle, step: &Step, key: &Key) -> bool {
     let is_set = |usage| match key {
-        Key::Seat(..) | Key::Item(_) | Key::NextIssuer => true,
+        Key::Seat(..) | Key::Note(..) | Key::Item(_) | Key::NextIssuer => true,
         Key::Event(_) => creates(step) || manages_a_sale(step),
         _ => usage == Use::Fills,
     };
@@ -93,7 +101,7 @@ fn creates(step: &Step) -> bool {
 }
 
 pub(crate) fn manages_a_sale(step: &Step) -> bool {
-    [SET_PRICE, SET_LIMIT, CLOSE_SALE, OPEN_SALE].contains(&step.action)
+    [SET_PRICE, SET_LIMIT, CLOSE_SALE, OPEN_SALE, RECORD_PRICES].contains(&step.action)
 }
 
 fn is_the_issuers(step: &Step) -> bool {
@@ -113,11 +121,21 @@ pub(crate) struct Run<S> {
     state: S,
     pub(crate) writes: SmallVec<[(Key, Value); 4]>,
     reasons: SmallVec<[Reason; 4]>,
+    /// The ledger's time. Unless it is set, every reservation has ended.
+    pub(crate) time_ms: u64,
+    /// When the reservations end that others had of the seats which it has taken.
+    pub(crate) reservations_met: Vec<u32>,
 }
 
 impl<S: Fn(&Key) -> Value> Run<S> {
     pub(crate) fn new(state: S) -> Self {
-        Self { state, writes: SmallVec::new(), reasons: SmallVec::new() }
+        Self {
+            state,
+            writes: SmallVec::new(),
+            reasons: SmallVec::new(),
+            time_ms: u64::MAX,
+            reservations_met: Vec::new(),
+        }
     }
 
     /// Runs one step, and says why it fails: for no reason, if it succeeds.
@@ -156,6 +174,9 @@ impl<S: Fn(&Key) -> Value> Run<S> {
             (SELL_TICKET, payment) => self.sell_ticket(step, payment),
             (GIVE_TICKET, _) => self.give_ticket(step),
             (REFUND_TICKET, Some(payment)) => self.refund_ticket(step, payment),
+            (RETURN_TICKET, payment) => self.return_ticket(step, payment),
+            (REDEEM_TICKET, _) => self.redeem_ticket(step),
+            (RESERVE_SEATS | RELEASE_SEATS, _) => self.change_cart(step, bundle.expires_at),
             _ if manages_a_sale(step) => self.manage_sale(step),
             (CREATE_ITEM, _) => {
                 self.create(Key::Item(asset), Value::Owner(from.into()));
@@ -218,7 +239,7 @@ impl<S: Fn(&Key) -> Value> Run<S> {
         let Some(event) = self.terms(Key::Event(step.asset)) else { return };
         self.pay(&event, step.amount, payment);
         self.require(!event.sale.is_closed, Reason::SaleClosed);
-        self.take_seats(&event, step, step.from);
+        self.take_seats(&event, step, step.from, event.price);
     }
 
     fn sell_ticket(&mut self, step: &Step, payment: Option<Payment>) {
@@ -228,12 +249,14 @@ impl<S: Fn(&Key) -> Value> Run<S> {
         if let Some(payment) = payment {
             self.pay(&Terms { price: step.price, ..Terms::clone(&event) }, step.amount, payment);
         }
-        self.take_seats(&event, step, step.to);
+        self.take_seats(&event, step, step.to, step.price);
     }
 
-    fn take_seats(&mut self, event: &Terms, step: &Step, buyer: Address) {
+    fn take_seats(&mut self, event: &Terms, step: &Step, buyer: Address, price: u64) {
         let Step { asset, amount, .. } = *step;
         self.move_seats(event, step, None, Some(buyer));
+        self.check_reservations(step, buyer);
+        self.set_notes(step, event.sale.records_prices.then_some(Note::Paid(price)));
         self.shift(Key::SeatsLeft(asset), Key::Tickets(asset, buyer), amount, Reason::SoldOut);
         self.keep_limit(event, Key::Tickets(asset, buyer));
     }
@@ -256,20 +279,90 @@ impl<S: Fn(&Key) -> Value> Run<S> {
         let Some(event) = self.terms(Key::Event(asset)) else { return };
         self.require(from == event.seller, Reason::NotOrganizer);
         let price = event.sale.peak.unwrap_or(event.price);
-        self.pay(&Terms { seller: to, price, ..Terms::clone(&event) }, amount, payment);
-        self.move_seats(&event, step, Some(to), None);
-        self.shift(Key::Tickets(asset, to), Key::SeatsLeft(asset), amount, Reason::NotOwned);
+        let paid = |note| if let Some(Note::Paid(paid)) = note { paid } else { price };
+        let sum = match step.seat {
+            0 => price.saturating_mul(amount),
+            _ => self.notes(step).into_iter().map(paid).sum(),
+        };
+        self.pay(&Terms { seller: to, price: sum, ..Terms::clone(&event) }, 1, payment);
+        self.put_on_sale(&event, step, to);
+    }
+
+    fn return_ticket(&mut self, step: &Step, payment: Option<Payment>) {
+        let Some(event) = self.terms(Key::Event(step.asset)) else { return };
+        if let Some(payment) = payment {
+            let terms = Terms { seller: step.from, price: step.price, ..Terms::clone(&event) };
+            self.pay(&terms, step.amount, payment);
+        }
+        self.put_on_sale(&event, step, step.from);
+    }
+
+    fn put_on_sale(&mut self, event: &Terms, step: &Step, holder: Address) {
+        self.move_seats(event, step, Some(holder), None);
+        self.set_notes(step, None);
+        self.shift(
+            Key::Tickets(step.asset, holder),
+            Key::SeatsLeft(step.asset),
+            step.amount,
+            Reason::NotOwned,
+        );
+    }
+
+    fn redeem_ticket(&mut self, step: &Step) {
+        let Step { from, asset, amount, .. } = *step;
+        let Some(event) = self.terms(Key::Event(asset)) else { return };
+        self.move_seats(&event, step, Some(from), Some(from));
+        self.set_notes(step, Some(Note::Redeemed));
+        self.shift(Key::Tickets(asset, from), Key::Redeemed(asset, from), amount, Reason::NotOwned);
+    }
+
+    fn change_cart(&mut self, step: &Step, expires_at: u32) {
+        let Some(event) = self.terms(Key::Event(step.asset)) else { return };
+        self.require(step.from == event.seller, Reason::NotOrganizer);
+        if step.action == RESERVE_SEATS {
+            self.move_seats(&event, step, None, None);
+            self.check_reservations(step, step.to);
+            return self.set_notes(step, Some(Note::Reserved(step.to, expires_at)));
+        }
+        self.check_seats(&event, step);
+        let is_in_cart = |note| matches!(note, Some(Note::Reserved(buyer, _)) if buyer == step.to);
+        self.require(self.notes(step).into_iter().all(is_in_cart), Reason::NotOwned);
+        self.set_notes(step, None);
+    }
+
+    fn check_reservations(&mut self, step: &Step, buyer: Address) {
+        for note in self.notes(step) {
+            if let Some(Note::Reserved(other, until_s)) = note
+                && other != buyer
+            {
+                self.require(u64::from(until_s) * 1000 <= self.time_ms, Reason::SeatTaken);
+                self.reservations_met.push(until_s);
+            }
+        }
+    }
+
+    fn notes(&self, step: &Step) -> Vec<Option<Note>> {
+        let note = |value| if let Value::Note(note) = value { Some(*note) } else { None };
+        seats(step).map(|seat| note(self.get(&Key::Note(step.asset, seat)))).collect()
+    }
+
+    fn set_notes(&mut self, step: &Step, note: Option<Note>) {
+        for (seat, _) in seats(step).zip(self.notes(step)).filter(|&(_, before)| before != note) {
+            self.set(Key::Note(step.asset, seat), note.map_or(Value::Nothing, |it| Value::Note(it.into())));
+        }
     }
 
     fn manage_sale(&mut self, step: &Step) {
         let Some(mut event) = self.terms(Key::Event(step.asset)) else { return };
         self.require(step.from == event.seller, Reason::NotOrganizer);
+        self.require(step.action != RECORD_PRICES || event.numbered, Reason::NoSuchSeat);
         let Terms { price, sale, .. } = Arc::make_mut(&mut event);
         match step.action {
             SET_PRICE => {
                 (sale.peak, *price) = (sale.peak.or(Some(*price)).filter(|&it| it > step.price), step.price)
             }
             SET_LIMIT => sale.limit = (step.amount > 0).then_some(step.amount),
+            RECORD_PRICES => sale.records_prices = true,
             action => sale.is_closed = action == CLOSE_SALE,
         }
         self.set(Key::Event(step.asset), Value::Terms(event));
@@ -293,12 +386,17 @@ impl<S: Fn(&Key) -> Value> Run<S> {
     fn move_seats(&mut self, event: &Terms, step: &Step, from: Option<Address>, to: Option<Address>) {
         let [holder, next] = [from, to].map(|it| it.map_or(Value::Nothing, |who| Value::Owner(who.into())));
         let otherwise = if from.is_some() { Reason::NotOwned } else { Reason::SeatTaken };
-        let exist = event.numbered == (step.seat != 0) && seats(step).all(|seat| seat <= event.amount);
-        self.require(exist, Reason::NoSuchSeat);
+        self.check_seats(event, step);
+        self.require(from.is_none() || !self.notes(step).contains(&Some(Note::Redeemed)), Reason::Redeemed);
         for key in seats(step).map(|seat| Key::Seat(step.asset, seat)) {
             self.require(self.get(&key) == holder, otherwise);
             self.set(key, next.clone());
         }
+    }
+
+    fn check_seats(&mut self, event: &Terms, step: &Step) {
+        let exist = event.numbered == (step.seat != 0) && seats(step).all(|seat| seat <= event.amount);
+        self.require(exist, Reason::NoSuchSeat);
     }
 
     fn terms(&mut self, key: Key) -> Option<Arc<Terms>> {

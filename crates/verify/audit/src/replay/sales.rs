@@ -6,7 +6,7 @@ use alloy_sol_types::SolInterface;
 use sb_contracts::{BoxOffice::BoxOfficeCalls, box_office_address};
 use sb_protocol::{
     Bundle, BundleId, CheckedBundle, Name, ScarceEvent, Step,
-    action::{BUY_TICKET, CALL, REFUND_TICKET, SELL_TICKET, SET_PRICE},
+    action::{BUY_TICKET, CALL, REFUND_TICKET, RETURN_TICKET, SELL_TICKET, SET_PRICE},
 };
 
 use crate::{EventFigures, Promise, audit::Audit, evm::Mint};
@@ -30,7 +30,7 @@ impl Sales {
         let changes = part
             .bundle
             .part(ledger)
-            .filter(|(_, it)| [SET_PRICE, SELL_TICKET, REFUND_TICKET].contains(&it.action));
+            .filter(|(_, it)| [SET_PRICE, SELL_TICKET, REFUND_TICKET, RETURN_TICKET].contains(&it.action));
         self.changed.extend(changes.map(|(_, step)| step.asset));
         let touches = |liar| part.bundle.part(liar).next().is_some();
         self.all.count(&part.bundle, ledger, succeeded, audit);

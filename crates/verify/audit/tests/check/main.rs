@@ -1,5 +1,6 @@
 //! The check passes histories that keep the promises, and catches each way of breaking one.
 
+mod carts;
 mod excuses;
 mod false_alarms;
 mod holds;

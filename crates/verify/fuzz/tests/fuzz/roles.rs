@@ -130,6 +130,7 @@ pub(crate) fn calls(round: u8) -> Vec<(&'static str, Value)> {
         ("sb_getSeatOwner", json!({ "ledger": TICKETING, "event": GIG, "seat": 1 })),
         ("sb_getEvent", json!({ "ledger": TICKETING, "event": GIG })),
         ("sb_getItems", json!({ "ledger": MARKETPLACE, "item": item, "account": account })),
+        ("sb_getSeat", json!({ "ledger": TICKETING, "event": item, "seat": 1 })),
         ("sb_getListing", json!({ "ledger": MARKETPLACE, "item": item, "seller": genesis().merchants[0] })),
         ("sb_getReference", json!({ "account": account, "reference": "@ticketing-0/17" })),
         ("sb_mayCreate", json!({ "ledger": TICKETING, "account": account })),

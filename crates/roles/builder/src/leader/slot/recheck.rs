@@ -27,9 +27,9 @@ pub(crate) enum Moment {
     LastSeats,
 }
 
-/// Whether `step` is a purchase of seats.
+/// Whether `step` buys, sells or reserves seats.
 pub(crate) fn takes_seats(step: &Step) -> bool {
-    matches!(step.action, action::BUY_TICKET | action::SELL_TICKET)
+    matches!(step.action, action::BUY_TICKET | action::SELL_TICKET | action::RESERVE_SEATS)
 }
 
 /// Whether `failure` says that the seats which `bundle` wants are gone.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use sb_execution::{
     CellView, Effect, Effects, Holds, Key, Opening, Range, References, State,
-    kinds::Marketplace,
+    kinds::{Marketplace, Seat},
     size::{COUNTER_BYTES, SizedState, cell_bytes},
 };
 use sb_group::FIRST_FREE_STREAM;
@@ -17,6 +17,8 @@ pub(super) struct Values {
     counters: Table<u64>,
     cells: Table<Bytes>,
     pub(super) references: Remembered,
+    /// When the slot of the last cut began, in seconds since 1970. Reserved seats lapse by it.
+    pub(super) time_s: u32,
     /// The size of all the cells.
     cells_bytes: u64,
     /// Each key written since [`Values::fold_writes`], followed by its new value.
@@ -28,7 +30,14 @@ impl Values {
         let counters = Table::open(store, StreamId(FIRST_FREE_STREAM))?;
         let cells = Table::open(store, StreamId(FIRST_FREE_STREAM + 4))?;
         let references = Remembered::open(store, StreamId(FIRST_FREE_STREAM + 1), sweep)?;
-        Ok(Self { counters, references, cells_bytes: size_of_all(&cells), cells, writes: Vec::new() })
+        Ok(Self {
+            counters,
+            references,
+            time_s: 0,
+            cells_bytes: size_of_all(&cells),
+            cells,
+            writes: Vec::new(),
+        })
     }
 
     pub(super) fn load(&mut self, store: &mut Store, Opening { counters, cells }: Opening) {
@@ -123,7 +132,7 @@ impl State for Values {
     fn cell(&self, key: &Key) -> CellView {
         let value = match References::used_by(key) {
             Some(uses) => self.references.user(&uses).map(|id| wire::encode(&id).into()),
-            None => self.cells.get(&key.0).cloned(),
+            None => self.cells.get(&key.0).map(|value| Seat::shown_at(key, value.clone(), self.time_s)),
         };
         CellView { value: value.unwrap_or_default(), ..CellView::default() }
     }

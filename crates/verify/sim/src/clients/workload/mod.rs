@@ -81,6 +81,8 @@ impl Workload {
                 self.try_limits(&ledger, actor, &mut steps);
             } else if ledger.kind == kind::TICKETING && self.dice.percent(12) {
                 self.organize(network, &ledger, only.is_none(), &mut steps);
+            } else if ledger.kind == kind::TICKETING && self.dice.percent(15) {
+                self.run_shop(network, &ledger, only.is_none(), &mut steps);
             } else if only.is_some() || self.dice.percent(30) {
                 self.act_alone(&ledger, actor, &mut steps);
             } else {
@@ -295,6 +297,48 @@ impl Workload {
         steps.push(step);
     }
 
+    /// Adds one to three steps in the life of one numbered seat, from the cart to the door. Some are paid if it `may_pay`.
+    fn run_shop(&mut self, network: &Network, ledger: &LedgerInfo, may_pay: bool, steps: &mut Vec<Step>) {
+        let ware @ Ware { asset, seller, price, seats } = self.made(1, true);
+        let (buyer, seat) = (self.plan.genesis.users[self.dice.below(2) as usize], self.seat(ware));
+        let step = |action, from| Step { asset, amount: 1, seat, ..Step::new(ledger.name, action, from) };
+        let by_seller = |action| Step { to: buyer, ..step(action, seller) };
+        let money = network.ledgers[0].name;
+        if self.dice.percent(15) {
+            let (accepts, create) = (vec![kind::PAYMENTS], step(action::CREATE_NUMBERED_EVENT, seller));
+            steps.push(Step { amount: seats, seat: 0, price, accepts, ..create });
+        }
+        let payment = steps.len() as u8 + 1;
+        match self.dice.below(if may_pay { 16 } else { 12 }) {
+            0..=3 => steps.push(by_seller(action::RESERVE_SEATS)),
+            4 if self.dice.percent(50) => steps.push(by_seller(action::RELEASE_SEATS)),
+            4 => steps.extend([action::RESERVE_SEATS, action::RELEASE_SEATS].map(by_seller)),
+            5 => steps.push(Step { amount: 0, seat: 0, ..step(action::RECORD_PRICES, seller) }),
+            6 => steps.push(by_seller(action::SELL_TICKET)),
+            7 => steps.extend([by_seller(action::SELL_TICKET), step(action::REDEEM_TICKET, buyer)]),
+            8 | 9 => steps.push(step(action::REDEEM_TICKET, buyer)),
+            10 => steps.push(Step {
+                asset: Genesis::SEASON_PASS,
+                seat: 0,
+                ..step(action::REDEEM_TICKET, buyer)
+            }),
+            11 if self.dice.percent(50) => steps.push(step(action::RETURN_TICKET, buyer)),
+            11 => steps.extend([by_seller(action::SELL_TICKET), step(action::RETURN_TICKET, buyer)]),
+            12 | 13 => {
+                let sale = Step { price: price - 1, payment, ..by_seller(action::SELL_TICKET) };
+                steps.extend([Step::transfer(money, buyer, seller, price - 1), sale]);
+            }
+            14 => {
+                let refund = Step { payment, ..by_seller(action::REFUND_TICKET) };
+                steps.extend([Step::transfer(money, seller, buyer, price - self.dice.below(2)), refund]);
+            }
+            _ => {
+                let given_back = Step { price: 1, payment, ..step(action::RETURN_TICKET, buyer) };
+                steps.extend([Step::transfer(money, seller, buyer, 1), given_back]);
+            }
+        }
+    }
+
     /// Adds a step by which one of three users gives another, or puts on sale, much of what they began with.
     fn pass_on(&mut self, ledger: &LedgerInfo, steps: &mut Vec<Step>) {
         let (giver, ahead) = (self.dice.below(3) as usize, self.dice.within(1..=2) as usize);
@@ -395,11 +439,15 @@ impl Workload {
                 let asset = if is_ticketing { Genesis::SEASON_PASS } else { Genesis::COLLECTIBLE };
                 Ware { asset, seller, price: 2, seats: 0 }
             }
-            _ => {
-                let seats = if is_ticketing { 4 * number } else { 0 };
-                Ware { asset: Name::new(&format!("made-{number}")), seller, price: 3 + number, seats }
-            }
+            _ => self.made(number, is_ticketing),
         }
+    }
+
+    /// The event or item that the user with this `number` may create.
+    fn made(&self, number: u64, is_event: bool) -> Ware {
+        let (seller, seats) =
+            (self.plan.genesis.users[number as usize], if is_event { 4 * number } else { 0 });
+        Ware { asset: Name::new(&format!("made-{number}")), seller, price: 3 + number, seats }
     }
 
     fn seat(&mut self, ware: Ware) -> u32 {
