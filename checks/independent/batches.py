@@ -1,4 +1,4 @@
-"""The trial of links that grow by batches: the storm and failovers, with clients that send and wait in one call, and look at once."""
+"""The trial of links without rounds: the storm and failovers, with clients that send and wait in one call, and look at once."""
 
 import asyncio
 import random
@@ -26,14 +26,14 @@ from posts import Posts
 from splits import failovers
 from wire import cancel_digest, ledgers_of
 
-SHARE_OF_RATE, MIN_CLOSE_MS, NODE_SETTINGS = 0.3, 400, {"client_hints": "true", "vector_signatures": "false"}
+SHARE_OF_RATE, NODE_SETTINGS = 0.3, {"client_hints": "true", "vector_signatures": "false"}
 LAYOUT = {**wallets.LAYOUT, "more_ledgers": {"loyalty": 3}, "round_ms": 0}
-POINTS = ("after_batch", "after_hold", "after_tell", "short_vote", "offered_again", "chained")
+POINTS = ("after_open", "after_seal", "after_decide", "offered_again", "chained")
 CALM_S, PENDING, APPLIED, NOT_FOUND = 8, 100, 200, 2005
 
 
 async def look_after(clients: Clients, id: str) -> None:
-    """Asks in every way at once, through any gateway, while the outcome may be only told and not yet booked."""
+    """Asks in every way at once, through any gateway, as soon as the outcome is told."""
     steps = clients.record["bundles"][id]["bundle"]["steps"]
     cancellation = {"id": id, "signature": WALLETS[steps[0]["from"]].sign(cancel_digest(id))}
     method, params = clients.query(steps[-1])

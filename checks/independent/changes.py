@@ -3,7 +3,6 @@ import asyncio
 import random
 import time
 
-import crashes
 import mutations
 import promises
 import wallets
@@ -105,7 +104,7 @@ async def strand_a_committed_link(network, clients, send):
     for _ in range(STRAND_ATTEMPTS):
         await asyncio.sleep(1 - (time.time() - 0.6) % 1)
         sent = await send()
-        await asyncio.sleep(1 - time.time() % 1 + crashes.close_s + delay_s)
+        await asyncio.sleep(1 - time.time() % 1 + delay_s)
         await network.cables.cut(ways := one_way(builders, network.groups[NEWER]))
         await asyncio.sleep(0.7)
         applied = any(report.get("result", {}).get("status") == 200 for report in await clients.insist("sb_getStatuses", ids=sent))

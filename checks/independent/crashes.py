@@ -4,20 +4,18 @@ import shutil
 import time
 
 STRAND_ATTEMPTS = 12
-close_s = 0  # The builders' `min_close_ms`.
 
 
 def has_rounds(): return False  # A run replaces it with its network's.
 
 
 async def bad_moment(dice):
-    """Without rounds, links are open only in a slot's first few milliseconds, or until just after its close, so most faults aim there.
+    """Without rounds, links are open only in a slot's first few milliseconds, so most faults aim there.
 
     With rounds, any moment is in a round. Half of the faults aim at the slot's turn, with its last round, its seals and the link's end."""
     if has_rounds():
         return await asyncio.sleep((dice.choice([dice.uniform(-0.05, 0.05), dice.random()]) - time.time()) % 1)
-    batch_s = close_s and dice.choice([dice.uniform(0, close_s), close_s])
-    await asyncio.sleep(1 - time.time() % 1 + batch_s + dice.uniform(0, dice.choice([0.02, 0.04, 0.08, 1])))
+    await asyncio.sleep(1 - time.time() % 1 + dice.uniform(0, dice.choice([0.02, 0.04, 0.08, 1])))
 
 
 async def pause(victims, dice):
@@ -74,7 +72,7 @@ async def strand(nodes, dice, disk, health):
     """Stops a whole builder group between a seal and its certificate, so that ledgers must carry on with parts open."""
     group = nodes[0].group
     for _ in range(STRAND_ATTEMPTS):
-        await asyncio.sleep(1 - time.time() % 1 + close_s + dice.uniform(0.003, 0.025))
+        await asyncio.sleep(1 - time.time() % 1 + dice.uniform(0.003, 0.025))
         for node in nodes:
             node.pause()
         await asyncio.sleep(0.25)

@@ -98,9 +98,7 @@ async def experiment(options, record):
         raise SystemExit(f"the trial {options.only} needs --previous")
     if not binary.exists():
         raise SystemExit(f"{binary} has not been built")
-    close_ms = getattr(trial, "MIN_CLOSE_MS", 0) if options.min_close_ms is None else options.min_close_ms
-    crashes.close_s = close_ms / 1000
-    settings = ({"min_close_ms": close_ms} if close_ms else {}) | getattr(trial, "NODE_SETTINGS", {})
+    settings = getattr(trial, "NODE_SETTINGS", {})
     layout = ({} if options.round_ms is None else {"round_ms": options.round_ms}) | getattr(trial, "LAYOUT", {})
     builder_groups = getattr(trial, "BUILDER_GROUPS", 2 - options.seed % 2)
     network = Network(binary.resolve(), options.out, ISSUER, BANNED, builder_groups, options.replicas, PORTS[options.only],
@@ -188,7 +186,6 @@ def main():
     parser.add_argument("--at-once", type=int, default=4, help="how many trials run side by side")
     parser.add_argument("--seed", type=int, default=1, help="an even one runs two builder groups")
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each ledger and builder group")
-    parser.add_argument("--min-close-ms", type=int, help="makes links grow by batches until then, and aims the faults at those")
     parser.add_argument("--round-ms", type=int, help="the network's time between rounds, or 0 for none; by default what `init` chooses")
     parser.add_argument("--waiting-share", type=float, default=0, help="of the sends, made by sb_sendAndWait; the trial batches has its own")
     parser.add_argument("--seconds", type=int, default=60, help="of the storm; the other phases are in proportion, but for the clocks'")

@@ -51,7 +51,7 @@ async def strand_a_link(network, clients, nodes, ledger):
     delay_s = 0.03
     for attempt in range(ATTEMPTS):
         # A link of rounds is open for its whole slot, so the cut comes in its last rounds, and keeps its end from the ledger.
-        await asyncio.sleep(1 - time.time() % 1 + (clients.dice.uniform(0.85, 1) if crashes.has_rounds() else crashes.close_s + delay_s))
+        await asyncio.sleep(1 - time.time() % 1 + (clients.dice.uniform(0.85, 1) if crashes.has_rounds() else delay_s))
         await network.cables.cut(ways := one_way(nodes, network.groups[ledger]))
         await asyncio.sleep(0.3)
         health = await clients.health()

@@ -178,16 +178,15 @@ fn a_builder_that_crashes_mid_slot_lands_nothing_twice_or_by_half() {
 }
 
 #[test]
-fn leaders_that_die_between_a_links_batches_land_nothing_twice_or_by_half() {
+fn leaders_that_die_between_a_links_rounds_land_nothing_twice_or_by_half() {
     let kill = |(at_s, target, when): (u32, &str, &str)| {
         format!(
             "[[fault]]\nat_s = {at_s}\ndo = 'kill'\ntarget = '{target}:leader'\nwhen = '{when}'\nfor_s = 1\n"
         )
     };
     let kills =
-        [(1, "payments-0", "after_hold"), (4, "builder-0", "after_batch"), (8, "builder-0", "after_tell")];
-    let settings =
-        ["--set", "duration_s=14", "--set", "network.min_close_ms=400", "--set", "network.round_ms=0"];
+        [(1, "payments-0", "after_hold"), (4, "builder-0", "after_batch"), (8, "builder-0", "after_decide")];
+    let settings = ["--set", "duration_s=14"];
     let report = passing_run_with(&kills.map(kill).concat(), &settings);
     assert_eq!(faults(&report), [("kill", 1); 3]);
     assert_eq!(report["bundles"]["failed"], 0);

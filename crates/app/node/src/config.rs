@@ -33,11 +33,8 @@ pub struct NodeConfig {
     /// That is left unwritten, since 0.3.0 would take it as leave to trust that code alone.
     #[serde(default = "is_on", skip_serializing_if = "Clone::clone")]
     pub vector_signatures: bool,
-    // Gain: at 400, a step from an idle network to a heavy load adds to no wait; otherwise it adds up to 400 ms in one slot.
-    // Off because a failover then has less of the slot left, and headers and singles' receipts come that much later, even
-    // on an idle network. Turn it on if a sale starts from under about 1,000 bundles a second. Journal: journal/the-new-slot.md.
-    /// How far into a slot a builder takes bundles for that slot at least. With 0 only a busy network has a late close.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    /// It has no effect, and is read only so that a config of 0.3.0 stays valid.
+    #[serde(default, skip_serializing)]
     pub min_close_ms: u64,
     // Gain: a signature that comes with a hint is confirmed in 0.6 of the time of a recovery among 64, and in 0.4 among
     // 256 or more. Off because that batch is then its only check, and its sums are our own code: an error could
@@ -63,10 +60,6 @@ pub struct NodeConfig {
     // a network for rehearsals. Journal: journal/live-page.md, journal/instruments.md.
     /// Makes it a lab node, which starts with these fault switches and lets an operator set others.
     pub lab: Option<Switches>,
-}
-
-fn is_zero(number: &u64) -> bool {
-    *number == 0
 }
 
 fn is_on() -> bool {

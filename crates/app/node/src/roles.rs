@@ -118,9 +118,8 @@ impl Node {
     fn run_builder(&self, key: PublicKey, rulebook: Rulebook) -> Result<Infallible, Stop> {
         let (replica, secrets) = (self.replica_config()?, self.group_secrets(key)?);
         let seal_check = self.file.seal_check_for(self.config.id.group);
-        let (file, min_close_ms) = (self.configuration(), self.config.min_close_ms);
-        let config =
-            BuilderConfig { replica, file, seal_check, key: secrets.first(), rulebook, min_close_ms };
+        let file = self.configuration();
+        let config = BuilderConfig { replica, file, seal_check, key: secrets.first(), rulebook };
         self.run(|host, _| Ok(holding(sb_builder::start(config, self.disk(), host)?, &secrets)))
     }
 

@@ -32,10 +32,8 @@ points! {
     AfterRead = "after_read",
     /// A builder's link is in its log, and none of it has been offered.
     AfterOpen = "after_open",
-    /// A later round or batch of a builder's link is in its log, and has not been offered.
+    /// A later round of a builder's link is in its log, and has not been offered.
     AfterBatch = "after_batch",
-    /// A batch of a large link's bulk is in its builder's log, and more of the bulk is yet to be simulated.
-    MidBulk = "mid_bulk",
     /// A builder has handed out half of a link's candidates.
     MidOffer = "mid_offer",
     /// A ledger's leader has applied a batch or a round, and has yet to send a vote on it.
@@ -44,10 +42,6 @@ points! {
     AfterSeal = "after_seal",
     /// A ledger has sent its vote.
     AfterVote = "after_vote",
-    /// A builder has had a vote that covers less than its candidate.
-    ShortVote = "short_vote",
-    /// A builder has told the outcomes of a link, and has yet to log their bookkeeping.
-    AfterTell = "after_tell",
     /// A builder's link or round is wholly decided, and its last certificates have not been sent.
     AfterDecide = "after_decide",
     /// A builder is about to end a link of rounds.

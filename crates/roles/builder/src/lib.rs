@@ -11,8 +11,8 @@
 //! | decide | when the votes have come, and at the deadline for those that do not | the votes. Applying them decides every bundle that they complete or veto, and signs the ledgers' decisions |
 //! | end | when the slot has no time for another round | the word to sign the link's certificates, on which receipts rest |
 //!
-//! Without rounds, a link is voted on once. It then grows by *batches*, each of which is read, simulated and offered. A
-//! large one is *booked* by an entry of its own: its statuses are stored only after its outcomes have been told.
+//! Without rounds, a link is one round, which begins with its slot and needs no end. Earlier releases logged such a link
+//! in *batches*, and *booked* a large one by an entry of its own, after its outcomes were told. The state still applies those.
 //!
 //! Certificates are made from the log whenever a ledger lacks one. [`BuilderState`] is the replicated
 //! state; [`BuilderLeader`] drives the slot, and a new one simply carries on from the log.
@@ -53,13 +53,11 @@ pub struct BuilderConfig {
     pub key: GroupKey,
     /// The rules of every kind of ledger.
     pub rulebook: Rulebook,
-    /// How far into a slot a link takes bundles at least. With 0 only a busy network has a late close.
-    pub min_close_ms: u64,
 }
 
 /// Starts a builder group's replica on `disk`.
 pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> Result<Builder, Fatal> {
-    let BuilderConfig { replica, file, seal_check, key, rulebook, min_close_ms } = config;
+    let BuilderConfig { replica, file, seal_check, key, rulebook } = config;
     let setup = BuilderSetup {
         network: file.network.name,
         group: replica.id.group,
@@ -70,6 +68,6 @@ pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) ->
         host,
         disk,
         ServerConfig { replica, file, seal_check, key },
-        (setup, BuilderSettings { rulebook, min_close_ms }),
+        (setup, BuilderSettings { rulebook }),
     )
 }

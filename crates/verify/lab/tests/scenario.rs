@@ -104,7 +104,7 @@ fn an_unknown_key_or_a_meaningless_value_is_named() {
         ("traffic.checkout.via=pigeon", "traffic[0].via"),
         ("traffic.checkout.via=phone", "traffic[0].via"),
         ("traffic.checkout.reads=101", "traffic[0].reads"),
-        ("fault.0.when=after_tell", "fault[0].when"),
+        ("fault.0.when=after_batch", "fault[0].when"),
         ("traffic.returns.rate=1", "traffic.returns.rate"),
         ("attack.fat.do=explode", "attack[0].do"),
         ("attack.fat.do=heavy_singles", "attack[0].event"),

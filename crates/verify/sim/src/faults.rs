@@ -28,9 +28,6 @@ const SLOT_STEPS: [Point; 6] = [
     Point::AfterDecide,
 ];
 
-/// The same for a link that grows by batches.
-const BATCH_STEPS: [Point; 3] = [Point::AfterHold, Point::AfterBatch, Point::AfterTell];
-
 /// The same for a link of rounds, and for its end.
 const ROUND_STEPS: [Point; 7] = [
     Point::AfterHold,
@@ -46,8 +43,8 @@ fn draw_step(world: &World, dice: &mut Dice) -> Point {
     if world.has_rounds() {
         return dice.pick(&[&SLOT_STEPS[..], &ROUND_STEPS].concat());
     }
-    let has_batches = world.plan.min_close_ms > 0;
-    if has_batches && dice.percent(40) { dice.pick(&BATCH_STEPS) } else { dice.pick(&SLOT_STEPS) }
+    let is_between_batches = world.plan.batches_until_ms.is_some() && dice.percent(40);
+    if is_between_batches { Point::AfterHold } else { dice.pick(&SLOT_STEPS) }
 }
 
 /// Whether a cut loses what its nodes send, and what they are sent.
@@ -196,10 +193,14 @@ impl Faults {
             self.begin_long_outage(world);
         }
         if let Some(rush_ms) = world.plan.rush_ms.as_ref().filter(|it| world.now_ms <= it.end) {
-            // An earlier fault would mostly spread the rush over several links. So the first is aimed at its bulk.
+            // An earlier fault would mostly spread the rush over several links. So the first is aimed at its link.
             self.next_ms = rush_ms.end + world.network.slot_ms / 2;
             if world.now_ms == rush_ms.end && !world.plan.faults.is_empty() {
-                self.ambush = Some((self.dice.pick(&world.plan.faults), Point::MidBulk, 0));
+                self.ambush = Some((
+                    self.dice.pick(&world.plan.faults),
+                    Point::MidOffer,
+                    world.times_reached(Point::MidOffer),
+                ));
             }
         }
         if world.now_ms >= self.next_ms && !world.plan.faults.is_empty() {

@@ -58,10 +58,9 @@ pub struct Focus {
     /// Give every seed slots of one second and this delay each way, instead of the timings that it draws.
     #[arg(long)]
     pub delay_ms: Option<u64>,
-    /// Give every seed's builders this least close, as a percentage of a slot, instead of the one that it draws. With 0,
-    /// a link is one batch.
-    #[arg(long, value_parser = clap::value_parser!(u64).range(..=100))]
-    pub close_percent: Option<u64>,
+    /// Have every offer of a link without rounds come in two batches, as from a builder of release 0.3.0.
+    #[arg(long)]
+    pub batches: bool,
     /// Give every seed one builder group and rounds of this length, or with 0 no rounds, instead of what it draws.
     #[arg(long)]
     pub round_ms: Option<u64>,
@@ -123,10 +122,9 @@ pub struct Focus {
     /// Give every seed EVM ledgers, or none. Otherwise one seed in four has some, unless its faults or changes are chosen.
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub evm: Option<bool>,
-    // Gain: only such a seed has a link whose bulk is several batches. Off because it takes many times as long. CI runs
-    // a few. Turn it on after a change to how a builder simulates, or cuts a link. Journal: journal/stricter-checks.md.
-    /// Have every seed's clients send, within one slot, more bundles than one batch takes, and aim a fault between two
-    /// batches of that bulk.
+    // Gain: only such a seed has a link of thousands of bundles. Off because it takes many times as long. CI runs
+    // a few. Turn it on after a change to how a builder drafts or simulates. Journal: journal/stricter-checks.md.
+    /// Have every seed's clients send 13,000 bundles within one slot, and aim a fault at the link that takes them.
     #[arg(long, conflicts_with_all = ["evm", "liar", "retention_s", "wrong_clocks"])]
     pub rush: bool,
 }
@@ -153,10 +151,10 @@ pub(crate) struct Plan {
     /// The number of the network's format.
     pub(crate) format: u16,
     pub(crate) has_damaged_tails: bool,
-    /// Of every builder. Only a rush is so much load that a link would grow by batches without it.
-    pub(crate) min_close_ms: u64,
     /// As the network is founded. It has no effect with several builder groups, or in format 10.
     pub(crate) round_ms: u64,
+    /// If set, each offer of a whole link comes in two batches, and the last not before this far into the slot.
+    pub(crate) batches_until_ms: Option<u64>,
     /// The longest that a healthy disk takes over a job.
     pub(crate) disk_ms: u64,
     /// Every process stalls briefly before one call on its host in so many.
@@ -235,8 +233,8 @@ impl Plan {
             has_long_outage: focus.long_outage,
             format: focus.format.unwrap_or(Format::newest().number),
             has_damaged_tails: focus.damaged_tails,
-            min_close_ms: 0,
             round_ms: 0,
+            batches_until_ms: None,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
             storm_ms: dice.within(10_000..=22_000) + if focus.long_outage { LONG_OUTAGE_MS } else { 0 },
@@ -261,10 +259,10 @@ impl Plan {
         .narrowed(focus)
         .with_episode(focus)
         .with_later_changes(focus)
-        .with_close(focus)
         .with_evm(focus)
         .with_rush(focus)
         .with_rounds(focus)
+        .with_batches(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -284,8 +282,8 @@ impl Plan {
             wallets: Vec::new(),
             policies: BTreeMap::new(),
             has_tiny_files: false,
-            min_close_ms: 0,
             round_ms: 0,
+            batches_until_ms: None,
             disk_ms: 2,
             short_stalls_one_in: None,
             storm_ms: 0,
@@ -377,13 +375,6 @@ impl Plan {
         self
     }
 
-    /// So has the close. A seed that is run as it was found has none.
-    fn with_close(self, focus: &Focus) -> Self {
-        let drawn = Dice::new(self.seed, "close").pick(&[0, 0, 0, 0, 10, 25, 40, 55]);
-        let percent = focus.close_percent.unwrap_or(if focus.fault_kinds.is_none() { drawn } else { 0 });
-        Self { min_close_ms: self.network.slot_ms * percent / 100, ..self }
-    }
-
     /// So have the EVM ledgers. They take the places of payments and ticketing ledgers, under the same names.
     fn with_evm(self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "evm");
@@ -401,7 +392,7 @@ impl Plan {
         Self { network: Arc::new(network), base_fee: dice.pick(&[0, Settings::BASE_FEE]), ..self }
     }
 
-    /// A rush needs one builder group, slots of a second, a close, and room on two ledgers of money. To save time, it
+    /// A rush needs one builder group, slots of a second, and room on two ledgers of money. To save time, it
     /// draws no change, disaster or wrong clocks.
     fn with_rush(mut self, focus: &Focus) -> Self {
         if !focus.rush {
@@ -419,7 +410,6 @@ impl Plan {
         Self {
             archives: archive_sets(&network, 1, |_| 0),
             network: Arc::new(network),
-            min_close_ms: dice.pick(&[0, 250, 400]),
             changes: focus.changes.clone().unwrap_or_default(),
             episode: None,
             has_disaster: focus.disaster,
@@ -428,11 +418,11 @@ impl Plan {
         }
     }
 
-    /// Rounds have dice of their own too. A seed that is run as it was found has none, nor has one that is aimed at batches.
+    /// Rounds have dice of their own too. A seed that is run as it was found has none, nor has one with a rush.
     /// Some networks are switched to or from them under load, or lose them to a second builder group.
     fn with_rounds(mut self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "rounds");
-        let is_free = focus.fault_kinds.is_none() && focus.close_percent.is_none() && !focus.rush;
+        let is_free = focus.fault_kinds.is_none() && !focus.rush;
         let drawn_ms =
             if dice.percent(85) && is_free { draw_round_ms(dice, self.network.slot_ms) } else { 0 };
         self.round_ms = focus.round_ms.unwrap_or(drawn_ms).min(self.network.slot_ms);
@@ -442,6 +432,16 @@ impl Plan {
             self.changes.splice(..0, dice.some_of(changes, 8));
         }
         self
+    }
+
+    /// Half of the networks that have yet to be switched get their offers as from a builder of the last release.
+    fn with_batches(self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "batches");
+        let has_batches = dice.percent(50) && self.format == Format::OLDEST_RUN || focus.batches;
+        Self {
+            batches_until_ms: has_batches.then(|| self.network.slot_ms * dice.pick(&[0, 4, 10]) / 100),
+            ..self
+        }
     }
 
     fn narrowed(mut self, focus: &Focus) -> Self {
@@ -506,7 +506,7 @@ impl fmt::Display for Plan {
             groups.join(", "),
             gateways.len()
         )?;
-        write!(f, "close {} ms, round {} ms, ", self.min_close_ms, self.round_ms)?;
+        write!(f, "round {} ms, ", self.round_ms)?;
         write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
         for ArchiveSet { name, members, groups } in &self.archives.0 {
             write!(f, "{name} x{} for {groups:?}; ", members.len())?;
@@ -522,6 +522,7 @@ impl fmt::Display for Plan {
         self.short_stalls_one_in
             .iter()
             .try_for_each(|calls| write!(f, "; a short stall in {calls} calls"))?;
+        self.batches_until_ms.iter().try_for_each(|close_ms| write!(f, "; batches until {close_ms} ms"))?;
         self.rush_ms.iter().try_for_each(|rush_ms| write!(f, "; a rush at {rush_ms:?} ms"))?;
         self.episode.iter().try_for_each(|episode| write!(f, "; {episode:?}"))?;
         self.liar.iter().try_for_each(|liar| write!(f, "; {liar}"))

@@ -46,15 +46,10 @@ pub struct Story {
     overrides: Vec<OverrideCommand>,
 }
 
-/// A story's links are one batch each, unless it asks for a close or for rounds. `STORY_CLOSE_PERCENT=15` gives all the
-/// others a close, and `STORY_ROUND_MS=40` gives them rounds.
+/// A story has no rounds, unless it asks for them. `STORY_ROUND_MS=40` gives them to all.
 fn shaped(plan: Plan) -> Arc<Plan> {
-    if plan.min_close_ms > 0 || plan.round_ms > 0 {
-        return plan.into();
-    }
-    let number = |name| env::var(name).map_or(0, |it| it.parse().expect("a number"));
-    let min_close_ms = plan.network.slot_ms * number("STORY_CLOSE_PERCENT") / 100;
-    Arc::new(Plan { min_close_ms, round_ms: number("STORY_ROUND_MS"), ..plan })
+    let round_ms = env::var("STORY_ROUND_MS").map_or(0, |it| it.parse().expect("a number"));
+    if plan.round_ms > 0 { plan } else { Plan { round_ms, ..plan } }.into()
 }
 
 /// Setting the scene.
@@ -123,12 +118,24 @@ impl Story {
         Self::of(Plan { has_damaged_tails: true, ..Plan::calm(seed, network, genesis) })
     }
 
-    /// The same, with links that grow by batches until `close_ms` into each slot, and with frequent checkpoints.
-    pub fn start_with_close(seed: u64, network: Network, genesis: Genesis, close_ms: u64) -> Self {
-        Self::of(Plan { min_close_ms: close_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+    /// The same, with frequent checkpoints, and with each offer in two batches, as the last release makes them. The last
+    /// comes after `close_ms` into the slot.
+    pub fn start_unswitched_with_batches(
+        seed: u64,
+        network: Network,
+        genesis: Genesis,
+        close_ms: u64,
+    ) -> Self {
+        let (format, batches_until_ms) = (sb_protocol::format::Format::OLDEST_RUN, Some(close_ms));
+        Self::of(Plan {
+            format,
+            batches_until_ms,
+            has_tiny_files: true,
+            ..Plan::calm(seed, network, genesis)
+        })
     }
 
-    /// The same, with rounds of `round_ms`, and with frequent checkpoints.
+    /// The same as [`Story::start`], with rounds of `round_ms`, and with frequent checkpoints.
     pub fn start_with_rounds(seed: u64, network: Network, genesis: Genesis, round_ms: u64) -> Self {
         Self::of(Plan { round_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
     }
@@ -224,11 +231,6 @@ impl Story {
     pub fn wait_until_slot_age(&mut self, age_ms: u64) {
         let slot_ms = self.world.network.slot_ms;
         self.wait_ms((slot_ms + age_ms - self.now_ms() % slot_ms) % slot_ms);
-    }
-
-    /// Waits until it is next `after_ms` past a slot's close. What is sent from then on is for the next slot's link.
-    pub fn wait_past_close(&mut self, after_ms: u64) {
-        self.wait_until_slot_age(self.world.plan.min_close_ms + after_ms);
     }
 
     /// Waits until some node next reaches `point`.

@@ -14,7 +14,7 @@ const SHOP: Address = Story::SHOP;
 fn a_single_that_is_covered_whichever_way_a_chain_goes_lands() {
     let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(3, 100));
     let [alice, bob] = [1, 2].map(Story::user);
-    story.wait_past_close(50);
+    story.wait_until_slot_age(50);
     for (payer, to, amount) in [(&alice, bob.address(), 100), (&bob, SHOP, 150)] {
         let from = payer.address();
         let steps = vec![Step::transfer(CASH, from, to, amount), Step::transfer(FEES, from, SHOP, 1)];

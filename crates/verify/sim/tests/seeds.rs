@@ -40,8 +40,7 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
     let tally = pass_and_reach(400, &Focus::default(), |tally| {
         [
             // Only a network from before archives has lost links, or bundles that failed as `overridden`.
-            // Only a rush has a bulk of several batches, and its seeds below reach that.
-            lacking(Point::ALL, &[Point::LostLink, Point::MidBulk], &tally.points),
+            lacking(Point::ALL, &[Point::LostLink], &tally.points),
             // Only a ledger's own rules can be broken.
             // Few have enough open parts for a single to be `too_busy`: see the ledger's `false_held.rs`.
             // Gateways bring back the singles that would be `lost`, but for the seeds below that damage their tails.
@@ -67,11 +66,8 @@ fn hundreds_of_seeds_pass_and_reach_the_rare_paths() {
 }
 
 #[test]
-fn seeds_pass_with_a_rush_whose_bulk_is_several_batches() {
-    pass_and_reach(16, &Focus { rush: true, ..Focus::default() }, |tally| {
-        let are_few = tally.points.get(&Point::MidBulk) < Some(&12);
-        Vec::from_iter(are_few.then(|| "12 batches in the middle of a bulk".to_owned()))
-    });
+fn seeds_pass_with_a_rush_that_is_one_link() {
+    pass(0..16, &Focus { rush: true, ..Focus::default() });
 }
 
 #[test]

@@ -20,23 +20,22 @@ pub(super) const INHERITED: &str = "inherited";
 /// What a config says that neither the description nor the node's place decides.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Settings {
-    min_close_ms: u64,
     reserve_bytes: Option<u64>,
     policy: toml::Table,
     rpc: RpcConfig,
 }
 
 impl Settings {
-    pub(super) fn of(NodeConfig { min_close_ms, reserve_bytes, policy, rpc, .. }: NodeConfig) -> Self {
-        Self { min_close_ms, reserve_bytes, policy, rpc }
+    pub(super) fn of(NodeConfig { reserve_bytes, policy, rpc, .. }: NodeConfig) -> Self {
+        Self { reserve_bytes, policy, rpc }
     }
 
     pub(super) fn apply_to(self, config: &mut NodeConfig) {
         if self.rpc.tls.is_some() {
             tracing::warn!("{} needs the certificate and key that its `[rpc.tls]` names", config.id);
         }
-        let Self { min_close_ms, reserve_bytes, policy, rpc } = self;
-        *config = NodeConfig { min_close_ms, reserve_bytes, policy, rpc, ..config.clone() };
+        let Self { reserve_bytes, policy, rpc } = self;
+        *config = NodeConfig { reserve_bytes, policy, rpc, ..config.clone() };
     }
 }
 

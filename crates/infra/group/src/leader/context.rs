@@ -58,11 +58,6 @@ pub trait Leader: Sized {
         cx.until_next_slot_ms()
     }
 
-    /// The uptime before which no bundles are written to the log, so that the slot's last steps have it to themselves.
-    fn hushed_until_ms(&self) -> u64 {
-        0
-    }
-
     /// Whether the role itself has gathered something for [`Leader::flush`].
     fn has_gathered(&self) -> bool;
 

@@ -258,7 +258,7 @@ impl<L: Leader> Leadership<L> {
         // Each caller comes to this ledger at another moment of its sweep.
         let linger_ms =
             linger_ms.max(if cx.saves_singles() { cx.network.sweep_ms().min(gap_ms / 4) } else { 0 });
-        let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms).max(self.role.hushed_until_ms());
+        let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms);
         let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
             return due_ms;

@@ -43,8 +43,6 @@ pub(crate) struct Ledger {
     /// How many times each pong lists the calls that it is working on as forgotten.
     pub(crate) forgets: usize,
     pub(crate) staged: BTreeMap<BundleId, Bundle>,
-    /// How long it takes to run a batch that is not the last.
-    pub(crate) hold_ms: u64,
     /// The reads and offers that it has answered, each with how far into a slot it came.
     pub(crate) asked: Vec<(u64, Request)>,
     /// Whether its blocks stay open for their whole slots, and take rounds.
@@ -58,7 +56,7 @@ pub(crate) struct Ledger {
     /// The last slot that was read, and the close that was announced for it.
     close: (u64, u64),
     /// The number of the last link that was offered, and the places of its candidate that it holds.
-    held: (u64, Vec<BundleId>),
+    pub(crate) held: (u64, Vec<BundleId>),
     /// The last slot whose grace has run out.
     sealed_slot: u64,
     /// The height of that slot's block.
@@ -84,7 +82,6 @@ impl Ledger {
             pulse_lie: Box::new(|_| {}),
             forgets: 0,
             staged: BTreeMap::new(),
-            hold_ms: 0,
             asked: Vec::new(),
             has_rounds: false,
             commit_ms: 0,
@@ -227,7 +224,6 @@ impl Ledger {
             Request::Offer { base, last: true, .. } if time_ms < start_ms(base.slot) + self.vote_ms => {
                 return None;
             }
-            Request::Offer { last: false, .. } if time_ms < came_ms + self.hold_ms => return None,
             Request::Read { slot, .. } if came_ms >= self.seal_ms(network, slot) => Response::Missed,
             Request::Read { slot, ref keys, .. } => {
                 let height = self.height + u64::from(slot > self.sealed_slot);
@@ -291,7 +287,7 @@ impl Ledger {
     }
 
     /// Its vote on all that it holds.
-    fn vote(&self, network: &Network, link: LinkAt) -> Response {
+    pub(crate) fn vote(&self, network: &Network, link: LinkAt) -> Response {
         let (signer, parts) = ((network.name, self.id.group, link), &self.held.1);
         let (vetoes, shares) = self.judge(parts);
         Response::Vote { vote: Vote::sign(&key(), signer, vetoes, shares), covers: parts.len() as u32 }

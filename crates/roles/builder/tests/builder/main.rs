@@ -1,6 +1,5 @@
 //! A real builder group of one replica, with the test playing its ledgers and its gateway.
 
-mod batches;
 mod clocks;
 mod failover;
 mod faulty_ledgers;
@@ -9,6 +8,7 @@ mod garbled;
 mod isolation;
 mod ledger;
 mod load;
+mod old_batches;
 mod pruning;
 mod rounds;
 mod stage;

@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use sb_builder::{Builder, BuilderConfig};
+use sb_builder::{Builder, BuilderConfig, BuilderSetup};
 use sb_execution::Rulebook;
-use sb_group::{Configuration, Holding, Message, Request, Response, RoleState, SealCheck, WitnessMessage};
+use sb_group::{
+    Configuration, Holding, Message, Request, Response, RoleState, SealCheck, Server, ServerConfig,
+    WitnessMessage,
+};
 use sb_host::{Channel, HistoryStore, MemoryDisk, MemoryHost, Process, Sent};
 use sb_protocol::{
     Address, BuilderInfo, Bundle, BundleId, GroupKey, HistorySettings, LedgerInfo, Name, Network, NodeId,
@@ -12,7 +15,10 @@ use sb_protocol::{
 };
 use sb_replica::ReplicaConfig;
 
-use crate::ledger::Ledger;
+use crate::{
+    ledger::Ledger,
+    old_batches::{Entry, OldLeader},
+};
 
 pub(crate) const NETWORK: Name = Name::new("test");
 pub(crate) const BUILDER: NodeId = NodeId { group: Name::new("builder-0"), number: 0 };
@@ -32,12 +38,6 @@ pub(crate) struct Stage {
     serial: u64,
     /// If set, the gateway names this as what the sender has pending, and counts in what it sends.
     pub(crate) sender: Option<Holding>,
-    settings: Settings,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Settings {
-    min_close_ms: u64,
     round_ms: u64,
 }
 
@@ -51,32 +51,32 @@ impl Stage {
     pub(crate) fn start_with(adjust: impl FnOnce(&mut Network)) -> Self {
         let mut network = network();
         adjust(&mut network);
-        Self::start_on(network, Settings::default(), None)
+        Self::start_on(network, 0, None)
     }
 
-    /// One whose links take bundles until `min_close_ms` into their slots.
-    pub(crate) fn start_with_close(min_close_ms: u64) -> Self {
-        Self::start_on(network(), Settings { min_close_ms, round_ms: 0 }, None)
+    /// One whose links are one round each.
+    pub(crate) fn start_without_rounds() -> Self {
+        Self::start_on(network(), 0, None)
     }
 
     /// One whose links are made of rounds of 40 ms.
     pub(crate) fn start_with_rounds() -> Self {
-        Self::start_on(network(), Settings { min_close_ms: 0, round_ms: 40 }, None)
+        Self::start_on(network(), 40, None)
     }
 
     /// One that moves all that it can to `history`.
     pub(crate) fn start_with_history(history: Arc<dyn HistoryStore>) -> Self {
-        Self::start_on(network(), Settings::default(), Some(history))
+        Self::start_on(network(), 0, Some(history))
     }
 
-    fn start_on(network: Network, settings: Settings, history: Option<Arc<dyn HistoryStore>>) -> Self {
+    fn start_on(network: Network, round_ms: u64, history: Option<Arc<dyn HistoryStore>>) -> Self {
         let (network, disk, mut machine) =
             (Arc::new(network), Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
         machine.history = history;
         sb_replica::found(&*disk, &replica(&network)).unwrap();
-        let builder = start_builder(&network, &disk, &mut machine, settings);
+        let builder = start_builder(&network, &disk, &mut machine, round_ms);
         let mut ledgers = BTreeMap::from(LEDGERS.map(|name| (name, Ledger::new(name))));
-        ledgers.values_mut().for_each(|it| it.has_rounds = settings.round_ms > 0);
+        ledgers.values_mut().for_each(|it| it.has_rounds = round_ms > 0);
         let mut stage = Self {
             builder,
             machine,
@@ -86,7 +86,7 @@ impl Stage {
             verdicts: Vec::new(),
             serial: 0,
             sender: None,
-            settings,
+            round_ms,
         };
         stage.wait_ms(3500);
         stage
@@ -129,10 +129,32 @@ impl Stage {
 
     /// Puts a leader in the builder's place that has only the log.
     pub(crate) fn replace_builder(&mut self) {
-        self.builder = start_builder(&self.network, &self.disk, &mut self.machine, self.settings);
+        self.builder = start_builder(&self.network, &self.disk, &mut self.machine, self.round_ms);
         while !self.builder.is_leading() {
             self.wait_ms(TICK_MS);
         }
+    }
+
+    /// Stops the builder, and has a leader of the last release log these `entries`.
+    pub(crate) fn log_by_old_leader(&mut self, mut entries: Vec<Entry>) {
+        entries.reverse();
+        let (network, key, rulebook) = (self.network.name, key(), Rulebook::standard());
+        let setup = BuilderSetup { network, group: BUILDER.group, key: key.clone(), rulebook };
+        let (replica, file) = (replica(&self.network), configuration(&self.network, self.round_ms));
+        let config = ServerConfig { replica, file, seal_check: SealCheck::accept_all(), key };
+        let mut old: Server<OldLeader> =
+            Server::new(&mut self.machine, self.disk.clone(), config, (setup, entries)).unwrap();
+        while !old.settings_mut().is_empty() {
+            self.machine.now_ms += TICK_MS;
+            for (from, reply) in self.replies() {
+                old.receive(&mut self.machine, from, Channel::Service, wire::encode(&reply).into());
+            }
+            work(&mut old, &mut self.machine);
+        }
+    }
+
+    pub(crate) fn wall_ms(&self) -> u64 {
+        START_MS + self.machine.now_ms
     }
 
     pub(crate) fn wait_ms(&mut self, duration_ms: u64) {
@@ -307,13 +329,8 @@ impl Stage {
         self.work();
     }
 
-    /// Does all that is due. Jobs take no time.
     fn work(&mut self) {
-        while self.builder.advance(&mut self.machine).unwrap() == 0 || !self.machine.jobs.is_empty() {
-            if let Some((_, job)) = self.machine.jobs.pop_front() {
-                self.builder.complete(&mut self.machine, job()).unwrap();
-            }
-        }
+        work(&mut self.builder, &mut self.machine);
     }
 
     /// One round trip between the builder and everyone else.
@@ -340,6 +357,15 @@ impl Stage {
             replies.extend(ledger.advance(&self.network, wall_ms).into_iter().map(|it| (ledger.id, it)));
         }
         replies
+    }
+}
+
+/// Does all that is due. Jobs take no time.
+fn work(process: &mut impl Process, machine: &mut MemoryHost) {
+    while process.advance(machine).unwrap() == 0 || !machine.jobs.is_empty() {
+        if let Some((_, job)) = machine.jobs.pop_front() {
+            process.complete(machine, job()).unwrap();
+        }
     }
 }
 
@@ -377,27 +403,24 @@ fn replica(network: &Network) -> ReplicaConfig {
     ReplicaConfig::new(BUILDER, vec![0], network.name)
 }
 
+fn configuration(network: &Arc<Network>, round_ms: u64) -> Configuration {
+    let format = sb_protocol::format::Format::newest().number;
+    Configuration::from(network.clone()).with_format(format).with_round_ms(round_ms)
+}
+
 fn start_builder(
     network: &Arc<Network>,
     disk: &Arc<MemoryDisk>,
     machine: &mut MemoryHost,
-    Settings { min_close_ms, round_ms }: Settings,
+    round_ms: u64,
 ) -> Builder {
-    let (replica, network, rulebook) = (replica(network), network.clone(), Rulebook::standard());
-    let mut file = Configuration::from(network).with_format(sb_protocol::format::Format::newest().number);
-    file = file.with_round_ms(round_ms);
+    let (replica, rulebook, mut file) =
+        (replica(network), Rulebook::standard(), configuration(network, round_ms));
     if machine.history.is_some() {
         file = file.with_history(HistorySettings { keep_bytes: 0, ..HistorySettings::local() });
     }
     sb_builder::start(
-        BuilderConfig {
-            replica,
-            file,
-            seal_check: SealCheck::accept_all(),
-            key: key(),
-            rulebook,
-            min_close_ms,
-        },
+        BuilderConfig { replica, file, seal_check: SealCheck::accept_all(), key: key(), rulebook },
         disk.clone(),
         machine,
     )

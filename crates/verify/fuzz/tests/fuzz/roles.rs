@@ -231,14 +231,7 @@ fn start_replica(world: &mut World, file: Configuration, replica: ReplicaConfig,
     if id.group == BUILDER {
         world.start(id, |host| {
             sb_builder::start(
-                BuilderConfig {
-                    replica,
-                    file,
-                    seal_check: SealCheck::accept_all(),
-                    key,
-                    rulebook,
-                    min_close_ms: 0,
-                },
+                BuilderConfig { replica, file, seal_check: SealCheck::accept_all(), key, rulebook },
                 disk,
                 host,
             )

@@ -76,7 +76,7 @@ fn point(fault: &Fault, on_a_ledger: bool) -> Option<Point> {
         Moment::AfterSeal => Point::AfterSeal,
         Moment::AfterVote => Point::AfterVote,
         Moment::AfterBatch => Point::AfterBatch,
-        Moment::AfterTell => Point::AfterTell,
+        Moment::AfterDecide => Point::AfterDecide,
     })
 }
 

@@ -46,8 +46,6 @@ pub struct Site {
     pub vector_signatures: bool,
     /// Its replicas' `client_hints`, from this start until the next.
     pub client_hints: bool,
-    /// Its builders' `min_close_ms`, from this start until the next.
-    pub min_close_ms: u64,
     /// How long its messages take, from this start until the next.
     pub delays: Delays,
     /// The certificate that its gateways show, if they are to speak TLS.
@@ -64,7 +62,6 @@ impl Site {
             controls_port: None,
             vector_signatures: true,
             client_hints: false,
-            min_close_ms: 0,
             delays: Delays::default(),
             public_tls: None,
         }
@@ -231,7 +228,6 @@ impl LocalNetwork {
             }
             config.vector_signatures = self.site.vector_signatures;
             config.client_hints = self.site.client_hints;
-            config.min_close_ms = self.site.min_close_ms;
         })?;
         self.save_switches(id, Switches::default())?;
         self.restart(id)

@@ -134,7 +134,6 @@ impl Run<'_> {
         let site = Site {
             vector_signatures: shape.vector_signatures,
             client_hints: shape.client_hints,
-            min_close_ms: shape.min_close_ms,
             delays: shape.delays(),
             public_tls: self.certificate.as_ref().map(|it| it.files.clone()),
             ..Site::new(self.workspace.network(), &options.binary)

@@ -60,22 +60,22 @@ impl fmt::Display for Effect {
 pub enum Moment {
     /// A ledger has sent a builder the keys of its base.
     AfterRead,
-    /// A ledger holds a batch, and has not sealed its block.
+    /// A ledger holds a round, and has not voted on it.
     AfterHold,
     /// A ledger has sealed a link, and not yet voted.
     AfterSeal,
     /// A ledger has voted.
     AfterVote,
-    /// A builder has logged a later batch of its link, and not offered it.
+    /// A builder has logged a later round of its link, and not offered it.
     AfterBatch,
-    /// A builder has told a link's outcomes, and not logged their bookkeeping.
-    AfterTell,
+    /// A builder has decided a round, and not told its ledgers.
+    AfterDecide,
 }
 
 impl Moment {
     /// Whether it is a ledger that comes to it, and not a builder group.
     pub fn is_a_ledgers(self) -> bool {
-        !matches!(self, Self::AfterBatch | Self::AfterTell)
+        !matches!(self, Self::AfterBatch | Self::AfterDecide)
     }
 }
 

@@ -51,8 +51,6 @@ pub struct Shape {
     // measure a network that has chosen it. Journal: journal/hints.md.
     /// Whether the driver sends hints with its signatures, and replicas have `client_hints`.
     pub client_hints: bool,
-    /// The builders' `min_close_ms`.
-    pub min_close_ms: u64,
     /// The accounts on all ledgers together.
     pub accounts: u64,
     /// Those who hold keys, and an account on every ledger.
@@ -86,7 +84,6 @@ impl Default for Shape {
             region_delay_ms: 0,
             vector_signatures: true,
             client_hints: false,
-            min_close_ms: 0,
             accounts: 1_000_000,
             users: 10_000,
             balance: 1_000_000,

@@ -1,4 +1,4 @@
-//! A rush: so many bundles in one slot that their link's bulk is several batches.
+//! A rush: so many bundles in one slot that their link is drafted in several steps.
 //!
 //! They go in arrays, and are asked about in arrays. Following each by itself would take most of the run's time.
 
@@ -12,7 +12,7 @@ use sb_protocol::{BundleId, Refusal};
 use super::{Clients, Errand, OpenCall, RETRY_MS};
 use crate::world::{EPOCH_MS, World};
 
-/// A rush then has 13,000 bundles, and a builder cuts a bulk in two from 12,288 on.
+/// A rush then has 13,000 bundles.
 const BUNDLES_PER_MS: u64 = 52;
 /// They are asked about at some time from their acknowledgement until so long after it, and at the end of the run.
 const ASKED_WITHIN_MS: u64 = 2000;

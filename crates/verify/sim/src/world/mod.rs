@@ -2,6 +2,7 @@
 
 mod archives;
 mod backups;
+mod batches;
 mod control;
 pub(crate) mod history;
 mod keys;
@@ -414,7 +415,17 @@ impl World {
             Some(liar) => liar.intercept(self.now_ms, &self.network, letter),
             None => Some(letter),
         };
-        letter.into_iter().for_each(|it| self.transmit(place, to, channel, it.bytes));
+        let Some(Letter { bytes, .. }) = letter else { return };
+        if let Some(close_ms) = self.plan.batches_until_ms.filter(|_| channel == Channel::Service)
+            && let Some(batch) = batches::first_batch(&bytes)
+        {
+            self.transmit(place, to, channel, batch);
+            // The builder finds that the ledger lacks its call, and makes it again.
+            if self.now_ms % self.network.slot_ms < close_ms {
+                return;
+            }
+        }
+        self.transmit(place, to, channel, bytes);
     }
 
     /// Sends a letter that the liar has kept or made, if its sender runs.

@@ -61,8 +61,7 @@ impl Role {
         let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));
         let seal_check = SealCheck::accept_all();
         if file.network.builder(id.group).is_some() {
-            let min_close_ms = plan.min_close_ms;
-            let config = BuilderConfig { replica, file, seal_check, key, rulebook, min_close_ms };
+            let config = BuilderConfig { replica, file, seal_check, key, rulebook };
             return Ok(Self::Builder(sb_builder::start(config, disk, host)?.into()));
         }
         let (policy, genesis) = (Box::new(plan.policy(id.group)), plan.genesis.clone());

@@ -1,22 +1,21 @@
-//! Links that grow by batches, and faults that strike between two of them.
+//! Offers that come in batches, as from a builder of release 0.3.0, and faults that strike between two of them.
 
-use std::collections::BTreeSet;
-
-use sb_client::api::{Cancel, GetHead, GetHeader, GetReceipt, GetStatus, WaitForOutcome};
+use sb_client::api::{GetHead, GetHeader};
+use sb_group::Request;
 use sb_host::Point;
-use sb_protocol::{BundleId, Name, Network, Status, Step};
+use sb_protocol::{BundleId, Name, Network, Step};
 use sb_sim::{Auditor, Story};
 
 use crate::{
-    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
+    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, buy_seats,
     chance::tell_each,
     genesis,
-    machines::{boot, follower, kill},
-    messages::{is_later_offer, is_read, is_vote},
+    machines::{boot, kill},
+    messages::request,
     stalled_bundles::at_home,
 };
 
-const CLOSE_MS: u64 = 400;
+const CLOSE_MS: u64 = 100;
 const BALANCE: u64 = 100;
 /// The users before this one trade, and those from it on buy seats.
 const FIRST_BUYER: u64 = 20;
@@ -30,20 +29,28 @@ struct Market {
 }
 
 impl Market {
-    /// Returns once the link's first batch is held, with two trades and two purchases.
+    /// Returns once the link's first batch is held. It has four trades and four purchases.
     fn open(seed: u64) -> Self {
-        let story = start(seed, Story::network(&THREE_LEDGERS));
+        Self::open_losing(seed, None)
+    }
+
+    /// The same, but the link's last batch does not reach that `ledger`. The network's deadlines are then long.
+    fn open_losing(seed: u64, ledger: Option<Name>) -> Self {
+        let delay_ms = ledger.map_or(1, |_| 40);
+        let mut story = start(seed, Network { delay_ms, ..Story::network(&THREE_LEDGERS) });
+        story.delay_by(|_, _| 1);
+        story.lose(move |_, _, to, message| {
+            Some(to.group) == ledger && matches!(request(message), Some(Request::Offer { last: true, .. }))
+        });
         let mut market =
             Self { story, auditor: Auditor::default(), trades: Vec::new(), purchases: Vec::new() };
-        market.send_more();
+        market.send();
         market.story.wait_for_step(Point::AfterHold);
         market
     }
 
-    /// Sends two more trades, and two more purchases.
-    fn send_more(&mut self) {
-        for _ in 0..2 {
-            let number = self.trades.len() as u64;
+    fn send(&mut self) {
+        for number in 0..4 {
             let [trader, next, buyer] = [number, number + 1, FIRST_BUYER + number].map(Story::user);
             let steps = vec![
                 Step::transfer(CASH, trader.address(), next.address(), BALANCE * (number + 1)),
@@ -55,15 +62,6 @@ impl Market {
                 self.story.sign(&buyer, 60, buy_seats(buyer.address(), FEES, number as u32 + 1, 1));
             self.purchases.push(self.auditor.send(&mut self.story, purchase));
         }
-    }
-
-    /// The link that each of `ids` has landed in, if it has.
-    fn links(&mut self, ids: &[BundleId]) -> Vec<Option<u64>> {
-        let link = |&id: &BundleId| match self.story.status(id) {
-            Status::Applied { at } => Some(at),
-            _ => None,
-        };
-        ids.iter().map(link).collect()
     }
 
     fn ids(&self) -> Vec<BundleId> {
@@ -89,53 +87,31 @@ impl Market {
     }
 }
 
-/// What is sent from now on is for a link's first batch.
 fn start(seed: u64, network: Network) -> Story {
-    let mut story = Story::start_with_close(seed, network, genesis(2 * FIRST_BUYER, BALANCE), CLOSE_MS);
-    story.wait_past_close(100);
+    let mut story =
+        Story::start_unswitched_with_batches(seed, network, genesis(2 * FIRST_BUYER, BALANCE), CLOSE_MS);
+    story.wait_until_slot_age(500);
     story
-}
-
-#[test]
-fn a_chain_that_is_sent_during_a_slot_lands_in_that_slot() {
-    let mut market = Market::open(0);
-    for _ in 0..2 {
-        market.send_more();
-        market.story.wait_for_step(Point::AfterBatch);
-    }
-    market.story.wait_past_close(100);
-    let links = BTreeSet::from_iter(market.links(&market.ids()));
-    assert_eq!(links, [Some(1)].into());
-    assert_eq!(market.story.times_reached(Point::Chained), market.trades.len() as u64 - 1);
-    market.audit();
 }
 
 #[derive(Debug, Clone, Copy)]
 enum Moment {
-    /// The first batch is held, and bundles wait for the second.
-    Gathering,
-    /// The second is in the builder's log, and has not been offered.
-    Logged,
+    /// The first batch is held, and the last is on its way.
     Held,
     Sealed,
-    /// The outcomes are told, and not yet booked.
-    Told,
+    Decided,
 }
 
 impl Moment {
-    const ALL: [Self; 5] = [Self::Gathering, Self::Logged, Self::Held, Self::Sealed, Self::Told];
+    const ALL: [Self; 3] = [Self::Held, Self::Sealed, Self::Decided];
 
     fn reach(self, seed: u64) -> Market {
         let mut market = Market::open(seed);
-        market.send_more();
-        let steps: &[Point] = match self {
-            Self::Gathering => &[],
-            Self::Logged => &[Point::AfterBatch],
-            Self::Held => &[Point::AfterBatch, Point::AfterHold],
-            Self::Sealed => &[Point::AfterSeal],
-            Self::Told => &[Point::AfterTell],
-        };
-        steps.iter().for_each(|&step| market.story.wait_for_step(step));
+        match self {
+            Self::Held => {}
+            Self::Sealed => market.story.wait_for_step(Point::AfterSeal),
+            Self::Decided => market.story.wait_for_step(Point::AfterDecide),
+        }
         market
     }
 }
@@ -156,7 +132,7 @@ fn a_leader_that_dies_between_batches_costs_one_slot_at_most() {
         let leader = market.story.leader(group);
         market.story.kill(leader);
         market.story.wait_until_slot_age(0);
-        market.story.wait_past_close(200);
+        market.story.wait_until_slot_age(CLOSE_MS + 200);
         market.assert_all_applied();
         market.story.boot(leader);
     });
@@ -212,167 +188,12 @@ fn a_group_that_loses_every_disk_with_half_a_link_is_recovered_whole() {
     });
 }
 
-/// The next batch spends a credit of the held one, and so runs differently on a replica that has forgotten either.
-#[test]
-fn a_replica_that_restarts_from_a_checkpoint_with_held_batches_runs_the_next_batch_alike() {
-    let mut market = Market::open(0);
-    let replica = follower(&mut market.story, CASH);
-    market.story.lose(|_, _, to, message| to.group == CASH && is_later_offer(message));
-    market.send_more();
-    let held_at = market.story.replica(replica).unwrap().applied_index;
-    market.story.wait_for("a checkpoint", |story| story.replica(replica).unwrap().checkpoint_index > held_at);
-    assert_eq!(market.story.times_reached(Point::AfterDecide), 0, "the story needs the link to be open");
-    market.story.kill(replica);
-    market.story.heal();
-    market.story.wait_ms(1000);
-    let trades = market.trades.clone();
-    assert_eq!(market.links(&trades), [Some(1); 4], "the story needs a later batch in that block");
-
-    market.story.boot(replica);
-    market.story.wait_ms(2000);
-    market.story.make_leader(replica);
-    market.audit();
-}
-
-#[test]
-fn a_ledger_that_misses_later_batches_still_commits_the_first() {
-    let mut market = Market::open(0);
-    market.story.lose(|_, _, to, message| to.group == TICKETS && is_later_offer(message));
-    market.send_more();
-    market.story.wait_for("every seal", |story| story.times_reached(Point::AfterSeal) == 3);
-    market.story.heal();
-    market.story.wait_ms(2000);
-
-    assert_eq!(market.story.times_reached(Point::ShortVote), 1);
-    let (trades, purchases) = (market.trades.clone(), market.purchases.clone());
-    assert_eq!(market.links(&trades), [Some(1); 4]);
-    assert_eq!(market.links(&purchases), [Some(1), Some(1), Some(2), Some(2)]);
-    market.audit();
-}
-
-#[test]
-fn no_batch_waits_for_a_ledger_that_stops_answering_reads() {
-    let mut market = Market::open(0);
-    market.story.lose(|_, _, to, message| to.group == TICKETS && is_read(message));
-    market.send_more();
-    market.story.wait_past_close(100);
-    let (trades, purchases) = (market.trades.clone(), market.purchases.clone());
-    assert_eq!(market.links(&trades), [Some(1); 4]);
-    assert_eq!(market.links(&purchases), [Some(1), Some(1), None, None]);
-
-    market.story.heal();
-    market.story.wait_ms(2000);
-    market.audit();
-}
-
 #[test]
 fn a_reader_does_not_wait_for_a_hold_that_is_not_sealed() {
     let mut market = Market::open(0);
     market.story.wait_ms(20);
     assert_eq!(market.story.balance(CASH, Story::user(0).address()), Ok(BALANCE));
     assert_eq!(market.story.times_reached(Point::AfterSeal), 0, "it waited for the seal");
-}
-
-/// Both are sent after the cut, so the bundle meets a copy without the gift.
-#[test]
-fn a_late_bundle_does_not_fail_for_what_a_saved_single_will_bring() {
-    let mut market = Market::open(0);
-    let (donor, buyer) = (Story::user(FIRST_BUYER - 1), Story::user(1000));
-    let story = &mut market.story;
-    let gift = story.sign(&donor, 60, vec![Step::transfer(CASH, donor.address(), buyer.address(), 1)]);
-    let purchase = story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
-    let ids = [gift, purchase].map(|signed| story.send(&signed).unwrap());
-    assert_eq!(story.times_reached(Point::AfterSeal), 0, "the story needs the link to be growing");
-    story.wait_ms(2000);
-    assert_eq!(story.tally(&ids), [("applied", 2)].into());
-}
-
-/// The vote that is lost has the builder put off booking the others' bundles.
-#[test]
-fn a_bundle_that_is_told_and_not_booked_is_applied_however_it_is_asked_about() {
-    let mut market = Market::open(0);
-    let (story, payer) = (&mut market.story, Story::user(FIRST_BUYER - 1));
-    story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
-    let payment = story.sign_payment(&payer, 60, &[CASH, FEES]);
-    let id = story.send(&payment).unwrap();
-    let told = story.ask(0, WaitForOutcome { id, timeout_ms: None }).unwrap().status;
-    assert_eq!(told, Status::Applied { at: 1 });
-
-    assert_eq!(story.ask(1, GetStatus { id }).unwrap().status, told);
-    let cancellation = payer.cancel(Story::network(&THREE_LEDGERS).name, id);
-    assert_eq!(story.ask(1, Cancel { cancellation }).unwrap().status, told);
-    assert_eq!(story.send(&payment), Ok(id));
-    assert_eq!(story.times_reached(Point::AfterTell), 0, "the story needs it to be unbooked");
-
-    let leader = story.leader(BUILDER);
-    story.kill(leader);
-    story.heal();
-    story.wait_ms(3000);
-    assert_eq!(story.status(id), told);
-    assert_eq!(story.balance(CASH, SHOP), Ok(1));
-}
-
-/// Two buyers want each seat. No close is set: the load alone has the link grow, and its bulk take several batches.
-#[test]
-fn a_crowd_pays_once_for_each_seat_though_a_leader_dies_in_the_middle_of_its_bulk() {
-    const SEATS: u32 = 7000;
-    tell_each([Point::AfterBatch, Point::AfterHold], |trap| {
-        let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, SEATS.into()));
-        let purchases = Vec::from_iter((0..2 * SEATS).map(|number| {
-            let buyer = Story::user((number / SEATS).into());
-            story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 1 + number % SEATS, 1))
-        }));
-        story.wait_past_close(100);
-        let ids = story.send_all(&purchases);
-        story.kill_at(trap);
-        story.wait_ms(4000);
-
-        let running = story.nodes().into_iter().filter(|&id| story.replica(id).is_some()).count();
-        assert_eq!(running, 11, "the story needs a death");
-        assert!(story.times_reached(Point::AfterBatch) > 0, "the story needs batches");
-        assert_eq!(story.tally(&ids), [("applied", SEATS as usize), ("seat_taken", SEATS as usize)].into());
-        assert_eq!(story.balance(CASH, SHOP), Ok(SEATS.into()));
-    });
-}
-
-/// Both are sent after the cut.
-#[test]
-fn a_late_buyer_hears_in_the_same_slot_that_her_seat_is_gone_and_waits_for_one_that_is_only_held() {
-    let mut market = Market::open(0);
-    let (story, rival) = (&mut market.story, Story::user(FIRST_BUYER - 1));
-    let buy_the_first_seat = |story: &mut Story| {
-        let purchase = story.sign(&rival, 60, buy_seats(rival.address(), CASH, 1, 1));
-        let id = story.send(&purchase).unwrap();
-        story.wait_past_close(0);
-        story.tally(&[id])
-    };
-    assert_eq!(buy_the_first_seat(story), [("pending", 1)].into());
-    story.wait_until_slot_age(50);
-    assert_eq!(buy_the_first_seat(story), [("seat_taken", 1)].into());
-}
-
-/// She sends after the cut, and finds the seat held by a part of the same link.
-#[test]
-fn a_late_buyer_who_loses_the_last_seat_hears_before_the_next_cut() {
-    let mut market = Market::open(0);
-    let (story, rival) = (&mut market.story, Story::user(FIRST_BUYER - 1));
-    let purchase = story.sign(&rival, 60, buy_seats(rival.address(), CASH, 1, 1));
-    let id = story.send(&purchase).unwrap();
-    story.wait_past_close(200);
-    assert_eq!(story.tally(&[id]), [("seat_taken", 1)].into());
-}
-
-/// A leader keeps house while this link is still growing.
-#[test]
-fn a_receipt_is_kept_for_the_whole_retention_after_a_late_close() {
-    let network = Network { retention_s: Some(5), slot_ms: 3000, ..Story::network(&THREE_LEDGERS) };
-    let (mut story, buyer) = (Story::start_with_close(0, network, genesis(2, BALANCE), 1500), Story::user(1));
-    story.wait_past_close(1000);
-    let purchase = story.sign(&buyer, 3, buy_seats(buyer.address(), CASH, 1, 1));
-    let id = story.send(&purchase).unwrap();
-    story.wait_for_step(Point::AfterDecide);
-    story.wait_ms(4900);
-    assert!(story.ask(0, GetReceipt { id }).is_ok());
 }
 
 /// Each group is nearer to another of the two ledgers, so that its batches reach that one first.
@@ -392,7 +213,7 @@ fn one_of_two_rivals_lands_at_once_though_their_batches_arrive_in_opposite_order
         story.send(&rival).unwrap()
     });
     story.wait_until_slot_age(0);
-    story.wait_past_close(300);
+    story.wait_until_slot_age(CLOSE_MS + 300);
     assert_eq!(story.tally(&rivals).get("applied"), Some(&1));
     story.wait_ms(2000);
     assert_eq!(story.tally(&rivals), [("applied", 1), ("insufficient_funds", 1)].into());
@@ -403,15 +224,14 @@ fn one_of_two_rivals_lands_at_once_though_their_batches_arrive_in_opposite_order
 fn ledgers_that_take_two_groups_in_opposite_orders_land_all_that_fits_and_one_of_two_rivals() {
     let mut network = Story::network(&THREE_LEDGERS);
     network.builders.push(Story::builder(1, 0));
-    // The close is early, so that a group can stage its bundles and then be silent for long enough.
-    let mut story = Story::start_with_close(0, network.clone(), genesis(3, BALANCE), CLOSE_MS / 4);
+    let mut story = Story::start_unswitched_with_batches(0, network.clone(), genesis(3, BALANCE), CLOSE_MS);
     let mut auditor = Auditor::default();
     let head = |story: &mut Story, ledger| {
         let height = story.ask(0, GetHead { ledger }).unwrap().height;
         story.ask(0, GetHeader { ledger, height }).unwrap().header
     };
     story.wait_ms(2000);
-    story.wait_past_close(50);
+    story.wait_until_slot_age(150);
     let next_slot = head(&mut story, CASH).slot + 1;
     let [first, second] = [next_slot, next_slot + 1].map(|slot| network.builders[slot as usize % 2].name);
     let mut send_to_both = |story: &mut Story, payer, amount| {
@@ -423,7 +243,7 @@ fn ledgers_that_take_two_groups_in_opposite_orders_land_all_that_fits_and_one_of
         })
     };
     let (rivals, friends) = (send_to_both(&mut story, 1, BALANCE), send_to_both(&mut story, 2, BALANCE / 2));
-    story.wait_past_close(200);
+    story.wait_until_slot_age(300);
     // The ledger's last answers are slow, so the group still counts it as alive when the slot begins.
     story.delay_by(move |from, to| if (from.group, to.group) == (CASH, first) { 400 } else { 1 });
     story.wait_ms(90);

@@ -36,7 +36,7 @@ fn relay(story: &mut Story, buyer: Option<u64>) -> Vec<SignedBundle> {
 
 /// Sends `bundles` one after another, all in time for the next link.
 fn send_in_order(story: &mut Story, bundles: &[SignedBundle]) -> Vec<BundleId> {
-    story.wait_past_close(50);
+    story.wait_until_slot_age(50);
     let slot = story.now_ms() / 1000;
     let ids = bundles.iter().map(|bundle| story.send(bundle).unwrap()).collect();
     assert_eq!(story.now_ms() / 1000, slot, "they missed the link");
@@ -57,7 +57,7 @@ fn a_chain_of_thirty_lands_in_one_slot() {
     let bundles = relay(&mut story, None);
     let ids = send_in_order(&mut story, &bundles);
     story.wait_until_slot_age(0);
-    story.wait_past_close(300);
+    story.wait_until_slot_age(300);
     assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 30)]));
     assert_eq!(story.times_reached(Point::Chained), TRADERS - 1);
     assert_eq!(cash_of(&mut story, TRADERS), BALANCE * (TRADERS + 1));
@@ -87,7 +87,7 @@ fn what_fits_nowhere_in_the_chain_fails_in_the_same_slot() {
     let credit = story.sign(&Story::user(0), 60, pass_on(0, 100));
     let ids = send_in_order(&mut story, &[&[credit], &rivals[..]].concat());
     story.wait_until_slot_age(0);
-    story.wait_past_close(300);
+    story.wait_until_slot_age(300);
     assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 2), ("insufficient_funds", 1)]));
 }
 

@@ -223,7 +223,7 @@ fn a_gateway_that_has_missed_the_change_still_serves_singles_while_the_archives_
 /// Only its peers have told it of the change, so its host's file has none of the keys that its disk needs.
 #[test]
 fn an_archive_remembers_a_key_that_its_own_file_lacks() {
-    let mut story = Story::start_with_close(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100), 0);
+    let mut story = Story::start_with_rounds(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100), 0);
     let (archive, survivor) = (story.archives()[0], story.members(CASH)[0]);
     story.change_key(CASH, &[archive]);
     kill(&mut story, &[CASH]);

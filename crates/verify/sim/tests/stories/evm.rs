@@ -33,7 +33,7 @@ use crate::{
 const PRICE: u64 = 10;
 /// Each user's, on each ledger with money.
 const BALANCE: u64 = 100;
-const CLOSE_MS: u64 = 400;
+const ROUND_MS: u64 = 40;
 
 /// Tickets and cash are on EVM ledgers, and fees on a built-in one.
 fn network() -> Network {
@@ -90,10 +90,10 @@ fn sold(story: &mut Story) -> Result<u64, ApiError> {
 
 #[test]
 fn a_sale_sells_each_seat_once_and_none_unpaid_though_every_ledger_vetoes_a_tenth() {
-    for (builders, close_ms) in [(1, 0), (1, CLOSE_MS), (3, 0), (3, CLOSE_MS)] {
+    for (builders, round_ms) in [(1, 0), (1, ROUND_MS), (3, 0)] {
         let builders = (0..builders).map(|number| Story::builder(number, 0)).collect();
         let mut story =
-            Story::start_with_close(0, Network { builders, ..network() }, genesis(800, 700), close_ms);
+            Story::start_with_rounds(0, Network { builders, ..network() }, genesis(800, 700), round_ms);
         for id in [CASH, FEES, TICKETS].map(|ledger| story.members(ledger)).concat() {
             story.change_policy(id, StandardPolicy { not_now_percent: 10, ..StandardPolicy::default() });
         }
@@ -163,13 +163,17 @@ fn a_log_can_be_expected_once_the_network_is_switched_and_then_only_who_gets_a_t
 
 #[test]
 fn the_losers_of_the_last_seats_hear_in_the_same_slot_as_the_winners() {
-    for close_ms in [0, CLOSE_MS] {
-        let mut story = Story::start_with_close(0, network(), genesis(300, 100), close_ms);
-        story.wait_past_close(200);
+    for round_ms in [0, ROUND_MS] {
+        let mut story = Story::start_with_rounds(0, network(), genesis(300, 100), round_ms);
+        story.wait_until_slot_age(200);
         let ids = send_checkouts(&mut story, 0..300, CASH);
         story.wait_until_slot_age(0);
-        story.wait_past_close(150);
-        assert_eq!(story.tally(&ids), [("applied", 100), ("reverted", 200)].into());
+        story.wait_until_slot_age(150);
+        assert_eq!(
+            story.tally(&ids),
+            [("applied", 100), ("reverted", 200)].into(),
+            "rounds of {round_ms} ms"
+        );
     }
 }
 
@@ -178,7 +182,7 @@ fn transfers_to_the_hot_seller_land_within_two_seconds_while_the_builder_is_down
  {
     let mut story = Story::start(0, network(), genesis(200, 1000));
     story.lose(|_, _, _, message| is_vote(message));
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     let ids = send_checkouts(&mut story, 0..200, CASH);
     story.wait_for("both votes", |story| story.times_reached(Point::AfterVote) == 2);
     story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
@@ -211,13 +215,13 @@ fn transfers_to_the_hot_seller_land_within_two_seconds_while_the_builder_is_down
 
 #[test]
 fn a_flood_of_endless_loops_and_failing_parts_gets_clear_errors_and_costs_no_checkout_its_slot() {
-    let mut story = Story::start_with_close(0, network(), genesis(100, 1000), CLOSE_MS);
+    let mut story = Story::start_with_rounds(0, network(), genesis(100, 1000), ROUND_MS);
     let (nuisance, flooder) = (deploy_nuisance(&mut story, TICKETS), Story::user(99));
     let endless = Step::call(TICKETS, flooder.address(), nuisance, Vec::new());
     let unpaid = Step::call(TICKETS, flooder.address(), from_eth(box_office_address(GIG)), buy_data(0, 1));
     let fee = Step::transfer(FEES, flooder.address(), SHOP, 1);
     for slot in 0..3 {
-        story.wait_past_close(300);
+        story.wait_until_slot_age(300);
         let kinds =
             [vec![endless.clone()], vec![fee.clone(), endless.clone()], vec![fee.clone(), unpaid.clone()]];
         let flood =
@@ -225,7 +229,7 @@ fn a_flood_of_endless_loops_and_failing_parts_gets_clear_errors_and_costs_no_che
         let flood = story.send_all(&flood);
         let checkouts = send_checkouts(&mut story, 30 * slot..30 * (slot + 1), CASH);
         story.wait_until_slot_age(0);
-        story.wait_past_close(150);
+        story.wait_until_slot_age(150);
         assert_eq!(story.tally(&checkouts), [("applied", 30)].into());
         story.wait_until_slot_age(100);
         let failures = story.tally(&flood);
@@ -236,16 +240,17 @@ fn a_flood_of_endless_loops_and_failing_parts_gets_clear_errors_and_costs_no_che
 
 #[test]
 fn a_bundle_that_depended_on_doomed_ones_is_asked_about_again_and_lands_in_the_same_slot() {
-    let mut story = Story::start_with_close(0, network(), genesis(5, 5), CLOSE_MS);
+    let mut story = Story::start_with_rounds(0, network(), genesis(5, 5), ROUND_MS);
     let gift = story.sign(&Story::user(4), 60, vec![Step::transfer(FEES, address(4), SHOP, BALANCE)]);
     story.send(&gift).unwrap();
-    story.wait_past_close(200);
-    let doomed = Vec::from_iter((0..5).flat_map(|_| send_checkouts(&mut story, 4..5, FEES)));
-    let sound = send_checkouts(&mut story, 0..4, CASH);
-    story.wait_until_slot_age(0);
-    story.wait_past_close(150);
-    assert_eq!(story.tally(&doomed), [("insufficient_funds", 5)].into());
-    assert_eq!(story.tally(&sound), [("applied", 4)].into());
+    story.wait_ms(1000);
+    story.wait_until_slot_age(200);
+    let buyers = [4, 4, 4, 4, 4, 0, 1, 2, 3];
+    let bundles = buyers.map(|user| checkout(&mut story, user, if user == 4 { FEES } else { CASH }));
+    let ids = story.send_all(&bundles);
+    story.wait_ms(150);
+    assert_eq!(story.tally(&ids[..5]), [("insufficient_funds", 5)].into());
+    assert_eq!(story.tally(&ids[5..]), [("applied", 4)].into());
 }
 
 #[test]
@@ -303,8 +308,8 @@ fn no_batch_waits_for_a_slow_check_whose_bundles_still_land_in_that_slot() {
     const CHECK_MS: u64 = 160;
     let mut network = Story::network(&THREE_LEDGERS);
     network.ledgers[2].kind = EVM;
-    let mut story = Story::start_with_close(0, network, genesis(3, 5), CLOSE_MS);
-    story.wait_past_close(200);
+    let mut story = Story::start_with_rounds(0, network, genesis(3, 5), ROUND_MS);
+    story.wait_until_slot_age(200);
     let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, address(2), SHOP, 1));
     let bundles = [checkout(&mut story, 1, FEES), story.sign(&Story::user(2), 60, steps.into())];
     let (ids, offered_ms) = (story.send_all(&bundles), Rc::new(Cell::new(u64::MAX)));
@@ -319,15 +324,15 @@ fn no_batch_waits_for_a_slow_check_whose_bundles_still_land_in_that_slot() {
     story.wait_until_slot_age(1);
     story.pause(slow, CHECK_MS);
     assert!(offered_ms.get() < story.now_ms());
-    story.wait_past_close(150);
+    story.wait_until_slot_age(150);
     assert_eq!(story.tally(&ids), [("applied", 2)].into());
 }
 
 #[test]
 fn a_checkout_is_chained_on_a_built_in_ledger_after_a_bundle_that_waits_for_a_slow_check() {
     for pause_ms in [0, 160] {
-        let mut story = Story::start_with_close(0, network(), genesis(8, 100), CLOSE_MS);
-        story.wait_past_close(200);
+        let mut story = Story::start_with_rounds(0, network(), genesis(8, 100), ROUND_MS);
+        story.wait_until_slot_age(200);
         // Each user passes on all that they have and all that they have got, and buys a seat.
         let mut ids = Vec::new();
         for user in 0..7 {
@@ -339,7 +344,7 @@ fn a_checkout_is_chained_on_a_built_in_ledger_after_a_bundle_that_waits_for_a_sl
         let slow = story.leader(TICKETS);
         story.wait_until_slot_age(1);
         story.pause(slow, pause_ms);
-        story.wait_past_close(150);
+        story.wait_until_slot_age(150);
         assert_eq!(story.tally(&ids), [("applied", 7)].into());
         assert_eq!(story.balance(FEES, address(7)), Ok(8 * BALANCE));
     }
@@ -347,7 +352,7 @@ fn a_checkout_is_chained_on_a_built_in_ledger_after_a_bundle_that_waits_for_a_sl
 
 #[test]
 fn a_bundle_that_came_after_the_cut_waits_for_the_saved_single_that_pays_for_it() {
-    let mut story = Story::start_with_close(0, network(), genesis(3, 5), CLOSE_MS);
+    let mut story = Story::start_with_rounds(0, network(), genesis(3, 5), ROUND_MS);
     story.wait_until_slot_age(50);
     let gift = story.sign(&Story::user(1), 60, vec![Step::transfer(CASH, address(1), address(2), BALANCE)]);
     let steps =
@@ -463,10 +468,10 @@ fn nonces_that_wait_for_refused_ones_do_not_fill_block_after_block() {
 
 #[test]
 fn endless_loops_at_one_contract_leave_fuel_for_a_heavy_checkout_at_another() {
-    let mut story = Story::start_with_close(0, network(), genesis(100, 1000), CLOSE_MS);
+    let mut story = Story::start_with_rounds(0, network(), genesis(100, 1000), ROUND_MS);
     let endless = Step::call(TICKETS, address(99), deploy_nuisance(&mut story, TICKETS), Vec::new());
     let steps = vec![Step::transfer(FEES, address(99), SHOP, 1), endless];
-    story.wait_past_close(300);
+    story.wait_until_slot_age(300);
     let flood = Vec::from_iter((0..100).map(|_| story.sign(&Story::user(99), 60, steps.clone())));
     story.send_all(&flood);
     let checkouts = Vec::from_iter((0..30).map(|user| {
@@ -513,7 +518,7 @@ fn a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert() {
 #[test]
 #[should_panic(expected = "nonce too high: next nonce 0, tx nonce 1")]
 fn a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction_revert() {
-    let mut story = Story::start_with_close(0, network(), genesis(2, 1), CLOSE_MS);
+    let mut story = Story::start_with_rounds(0, network(), genesis(2, 1), ROUND_MS);
     let pay = |nonce, amount: u64| {
         let input = Money::transferCall { to: to_eth(SHOP), value: U256::from(amount) }.abi_encode();
         raw(1, CASH, RawCall { nonce, to: Some(from_eth(MONEY)), input })

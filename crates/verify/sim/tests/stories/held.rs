@@ -46,7 +46,7 @@ fn payroll(story: &mut Story, count: u64) -> Vec<SignedBundle> {
 
 /// Sends `bundles` in time for the next slot's link. Some of so heavy a burst may be refused.
 fn send(story: &mut Story, bundles: &[SignedBundle]) -> Vec<BundleId> {
-    story.wait_past_close(100);
+    story.wait_until_slot_age(100);
     let ids = story.send_all(bundles);
     assert!(ids.len() >= bundles.len() * 6 / 10, "{} were taken", ids.len());
     ids
@@ -140,7 +140,7 @@ fn a_payroll_that_is_funded_in_the_same_slot_lands() {
     let (funder, boss) = (Story::user(0), Story::user(1).address());
     let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, funder.address(), boss, 1_000_000));
     let (funding, payroll) = (story.sign(&funder, 300, steps.into()), payroll(&mut story, PAYROLL));
-    story.wait_past_close(50);
+    story.wait_until_slot_age(50);
     story.send(&funding).unwrap();
     let ids = send(&mut story, &payroll);
     assert_all_land(&mut story, &ids, 0);
@@ -231,7 +231,7 @@ fn the_audit_believes_a_single_that_is_too_busy() {
     };
     let mut ids = vec![send(&mut story, &giver, buy_seats(giver.address(), CASH, 100, 1))];
     story.wait_ms(2000);
-    story.wait_past_close(100);
+    story.wait_until_slot_age(100);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     ids.extend((1..=11).map(|seat| send(&mut story, &buyer, buy_seats(buyer.address(), CASH, seat, 1))));
     let revoke = Step { to: action::ANYONE, ..Step::new(TICKETS, action::REVOKE, issuer.address()) };

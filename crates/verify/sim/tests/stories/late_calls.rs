@@ -61,7 +61,7 @@ fn tell(seed: u64) {
     let (dice, network) = (&mut Dice(seed), Story::network(&[0, 1, 2].map(|number| (PAYMENTS, number))));
     let mut story = Story::start(seed, network, Story::genesis(5, 10_000));
     let (payer, members, wires) = (Story::user(1), story.members(BUILDER), Rc::<RefCell<Wires>>::default());
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     let pairs = [[0, 1], [1, 2], [0, 2]].map(|pair| pair.map(|it| LEDGERS[it]));
     let mut ids: Vec<BundleId> = Vec::new();
     for (number, pair) in pairs.iter().enumerate() {
@@ -80,7 +80,7 @@ fn tell(seed: u64) {
         let leader = story.leader(BUILDER);
         story.make_leader(NodeId { number: (leader.number + 1) % 3, ..leader });
     }
-    story.wait_past_close(750);
+    story.wait_until_slot_age(750);
     let restarted = [members.clone(), story.members(GATEWAYS)].concat();
     restarted.iter().for_each(|&id| story.kill(id));
     story.wait_ms(100);

@@ -13,7 +13,7 @@ const RETENTION_MS: u64 = 20_000;
 fn start() -> Story {
     let network = Network { retention_s: Some(RETENTION_MS as u32 / 1000), ..Story::network(&THREE_LEDGERS) };
     let mut story = Story::start(0, network, genesis(2, 100));
-    story.wait_past_close(300);
+    story.wait_until_slot_age(300);
     story
 }
 
@@ -42,7 +42,7 @@ fn assert_is_kept(story: &mut Story, down: &[Name], id: BundleId, outcome: &'sta
 fn a_commit_just_before_a_long_outage_is_told_for_the_retention_and_holds_up_no_pruning() {
     let mut story = start();
     let id = pay(&mut story, [CASH, FEES]);
-    story.wait_past_close(200);
+    story.wait_until_slot_age(200);
     switch_off(&mut story, &[BUILDER, FEES]);
     boot(&mut story, &[BUILDER]);
     assert_is_kept(&mut story, &[], id, "applied");
@@ -74,9 +74,9 @@ fn a_bundle_that_expires_in_a_long_outage_is_told_as_expired_for_the_retention()
 #[test]
 fn a_commit_just_before_a_long_outage_is_told_until_a_retention_is_first_set() {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
-    story.wait_past_close(300);
+    story.wait_until_slot_age(300);
     let id = pay(&mut story, [CASH, FEES]);
-    story.wait_past_close(200);
+    story.wait_until_slot_age(200);
     switch_off(&mut story, &[BUILDER, FEES]);
     boot(&mut story, &[BUILDER]);
     story.wait_ms(20_000);

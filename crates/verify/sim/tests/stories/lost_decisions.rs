@@ -26,7 +26,7 @@ fn override_after_an_instalment(
         story.sign(&bob, 300, [CASH, FEES].map(|it| Step::transfer(it, bob.address(), SHOP, 100)).into());
     let mut bundles = vec![purchase, payments];
     bundles.extend(carols.map(|steps| story.sign(&Story::user(3), 300, steps)));
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     let ids = story.send_all(&bundles)[..2].try_into().unwrap();
 
     let mut is_offered = false;
@@ -96,7 +96,7 @@ fn holds_end_after_an_override_on_a_replica_that_has_another_link_of_the_same_sl
         lost.retain(|&id| id != survivor);
         let [first, second] = [(&alice, 1), (&bob, 2)]
             .map(|(buyer, seat)| story.sign(buyer, 300, buy_seats(buyer.address(), CASH, seat, 1)));
-        story.wait_past_close(500);
+        story.wait_until_slot_age(500);
         story.send(&first).unwrap();
 
         story.wait_until_slot_age(0);

@@ -50,7 +50,7 @@ fn the_lost_parts_of_several_builder_groups_come_back_in_their_old_order() {
 /// The buyer's money comes by a single, which the survivor has saved or has never heard of.
 fn lose_a_gift_and_what_it_paid_for(is_saved: bool) -> Sale {
     let mut sale = Sale::start(Story::network(&THREE_LEDGERS));
-    sale.story.wait_past_close(300);
+    sale.story.wait_until_slot_age(300);
     let early = (!is_saved).then(|| sale.leave_behind([CASH]));
     sale.pay(CASH, [1, 9], 1).unwrap();
     sale.story.wait_ms(200);
@@ -129,7 +129,7 @@ fn largest_own_section(story: &mut Story) -> usize {
 fn lost_parts_come_back_in_blocks_of_the_ledgers_own_size() {
     for singles in [4, 0] {
         let mut sale = sale_in_blocks_of(singles);
-        sale.story.wait_past_close(300);
+        sale.story.wait_until_slot_age(300);
         let saved = send_the_show(&mut sale.story).ok();
         sale.story.wait_ms(200);
         let [survivor] = sale.leave_behind([TICKETS]);
@@ -155,7 +155,7 @@ fn a_lost_ticket_keeps_its_seat_though_its_event_is_made_again_beside_a_rival() 
         Step { seat: 1, ..Step::buy_ticket(TICKETS, rival.address(), SHOW, 1, 1) },
     ];
     let purchase = sale.story.sign(&rival, 60, steps);
-    sale.story.wait_past_close(300);
+    sale.story.wait_until_slot_age(300);
     let id = sale.story.send(&purchase).unwrap();
     create_the_show(&mut sale.story);
     sale.story.wait_ms(2000);
@@ -203,7 +203,7 @@ fn a_chained_part_of_a_lost_link_comes_back_before_a_later_part_can_spend_its_cr
         sale.story.wait_ms(2000);
         let survivors = sale.leave_behind([BUILDER, CASH]);
         let story = &mut sale.story;
-        story.wait_past_close(300);
+        story.wait_until_slot_age(300);
         let mut ids = vec![give(story, [1, 5], [CASH, first]), give(story, [5, 6], [CASH, second])];
         for users in [[6, 5], [5, 7]] {
             story.wait_ms(2000);
@@ -235,7 +235,7 @@ fn the_parts_of_a_lost_link_come_back_in_their_old_order() {
     for [chain, last] in [[FEES, TIPS], [TIPS, FEES]] {
         let mut sale = sale_with_one_unit();
         let survivors = sale.leave_behind([BUILDER, CASH]);
-        sale.story.wait_past_close(300);
+        sale.story.wait_until_slot_age(300);
         let moves = [([5, 6], chain), ([6, 5], chain), ([5, 7], last)];
         sale.ids = moves.map(|(users, other)| give(&mut sale.story, users, [CASH, other])).into();
         sale.story.wait_ms(2000);
@@ -248,7 +248,7 @@ fn the_parts_of_a_lost_link_come_back_in_their_old_order() {
 
 /// User 6 sends a single that it cannot pay for. The survivor has saved it, and has missed its failure.
 fn miss_a_failure(sale: &mut Sale) -> (NodeId, BundleId) {
-    sale.story.wait_past_close(300);
+    sale.story.wait_until_slot_age(300);
     let single = sale.pay(CASH, [6, 7], 1).unwrap();
     sale.story.wait_ms(200);
     let [survivor] = sale.leave_behind([CASH]);

@@ -31,11 +31,6 @@ pub(crate) fn is_witness_message(message: Option<&Message>) -> bool {
     matches!(message, Some(Message::WitnessMessage(_)))
 }
 
-/// Whether it offers a batch that is not its candidate's first.
-pub(crate) fn is_later_offer(message: Option<&Message>) -> bool {
-    matches!(request(message), Some(Request::Offer { first: 1.., .. }))
-}
-
 pub(crate) fn is_read(message: Option<&Message>) -> bool {
     matches!(request(message), Some(Request::Read { .. }))
 }

@@ -290,7 +290,7 @@ fn a_builder_group_goes_on_moving_though_every_slot_has_a_link() {
     // It first asks the ledgers what they have settled when the store is named.
     for (delay_ms, slot_age_ms) in [(0, 0), (0, 10), (20, 50), (20, 100), (20, 500)] {
         let network = Network { delay_ms, ..Story::network(&CASH_AND_TICKETS) };
-        let mut story = Story::start_with_close(0, network, genesis(2, 10_000), 0);
+        let mut story = Story::start_with_rounds(0, network, genesis(2, 10_000), 0);
         story.wait_ms(5000);
         story.wait_until_slot_age(slot_age_ms);
         story.keep_history(KEEP_BYTES);

@@ -25,7 +25,7 @@ fn a_minute_after_lost_votes() -> Story {
     assert_eq!(story.tally(&[id]), [("expired", 1)].into());
     story.heal();
     story.wait_ms(60_000);
-    story.wait_past_close(300);
+    story.wait_until_slot_age(300);
     story
 }
 
@@ -44,7 +44,7 @@ fn a_ledger_that_once_missed_two_links_does_not_stay_last_in_line_for_good() {
     for amount in 1..=33 {
         rewrite(&mut story, amount, TIPS);
         story.wait_ms(500);
-        story.wait_past_close(300);
+        story.wait_until_slot_age(300);
     }
     assert_eq!(story.tally(&[first]), [("applied", 1)].into());
 }
@@ -73,7 +73,7 @@ fn a_ledgers_order_says_which_parts_get_the_room_in_its_block() {
         |lifetime_s, seat| story.sign(&alice, lifetime_s, buy_seats(alice.address(), CASH, seat, 1));
     let (patient, urgent): (Vec<_>, _) =
         ((1..=100).map(|seat| purchase(300, seat)).collect(), purchase(10, 101));
-    story.wait_past_close(100);
+    story.wait_until_slot_age(100);
     story.send_all(&patient);
     let id = story.send(&urgent).unwrap();
     story.wait_ms(12_000);

@@ -134,7 +134,7 @@ fn a_link_is_not_decided_again_though_only_one_archive_can_tell_that_it_is_on_a_
                 from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
                     || [from, to].contains(&cut_off)
             });
-            story.wait_past_close(750);
+            story.wait_until_slot_age(750);
             assert_eq!(has_part(&mut story, CASH, id), Ok(true), "the story needs a commit");
             [resumed, dead].into_iter().for_each(|it| story.kill(it));
             switch_off(&mut story, &[CASH, BUILDER, GATEWAYS]);

@@ -17,7 +17,7 @@ use crate::{
 pub(crate) fn start(network: Network) -> (Story, NodeId) {
     let mut story = Story::start(0, network, genesis(8, 100));
     let follower = follower(&mut story, BUILDER);
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     (story, follower)
 }
 

@@ -213,7 +213,7 @@ fn replicas_agree_on_which_singles_are_too_busy_wherever_their_state_came_from()
                 ledgers.iter().map(|&it| Step::transfer(it, payer.address(), to, amount)).collect(),
             )
         };
-        story.wait_past_close(200);
+        story.wait_until_slot_age(200);
         story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
         let bundles: Vec<_> = (0..2500).map(|_| gift(&mut story, dice, 20, &[CASH, FEES])).collect();
         story.send_all(&bundles);

@@ -26,7 +26,7 @@ use crate::{
 
 pub(crate) fn start() -> Story {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(5, 100));
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     story
 }
 
@@ -50,7 +50,7 @@ fn restart_on(story: &mut Story, disks: &Backups, down: &[Name]) {
 pub(crate) fn open_a_link(story: &mut Story) -> [BundleId; 2] {
     let ids = [order(story, 1, CASH), order(story, 2, FEES)];
     story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
-    story.wait_past_close(100);
+    story.wait_until_slot_age(100);
     ids
 }
 
@@ -84,7 +84,7 @@ fn a_link_that_backups_have_open_ends_as_the_ledger_that_was_down_has_settled_it
             from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
                 || !is_committed && from.group == TICKETS && is_vote(message)
         });
-        story.wait_past_close(750);
+        story.wait_until_slot_age(750);
         assert_eq!(has_part(&mut story, CASH, id), Ok(is_committed), "the story needs that decision");
 
         restart_on(&mut story, &backups, &[CASH]);
@@ -126,7 +126,7 @@ fn a_commit_in_the_last_entries_of_backups_does_not_outweigh_what_a_ledger_has_s
 fn an_override_after_a_power_cut_keeps_the_last_commit() {
     let mut story = start();
     let id = order(&mut story, 1, CASH);
-    story.wait_past_close(200);
+    story.wait_until_slot_age(200);
     let disks = back_up(&story, &[BUILDER]);
     restart_on(&mut story, &disks, &[CASH]);
     let survivor = story.leader(BUILDER);
@@ -180,7 +180,7 @@ fn a_failover_leaves_nothing_held_for_a_ledger_that_is_down() {
         let mut story = start();
         let ids = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
         story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         let leader = story.leader(BUILDER);
         story.kill(leader);
         kill(&mut story, &[CASH]);
@@ -253,7 +253,7 @@ fn what_lands_after_a_power_cut_keeps_its_status_while_two_other_ledgers_are_dow
 fn after_a_power_cut_a_link_without_the_ledger_that_is_down_has_its_certificates() {
     let mut story = start();
     let id = order(&mut story, 1, FEES);
-    story.wait_past_close(200);
+    story.wait_until_slot_age(200);
     let Status::Applied { at: link } = story.status(id) else { panic!("the story needs a commit") };
     power_cut(&mut story, &[CASH]);
     assert_eq!(story.ask(0, GetCertificate { group: BUILDER, link, ledger: FEES }).err(), None);
@@ -266,7 +266,7 @@ fn after_a_power_cut_a_bundle_expires_though_its_ledgers_wait_for_another() {
     pay_twice(&mut story, 2, [CASH, FEES]);
     order(&mut story, 1, CASH);
     story.lose(|_, _, _, message| is_certificate(message));
-    story.wait_past_close(200);
+    story.wait_until_slot_age(200);
     power_cut(&mut story, &[CASH]);
     let id = order(&mut story, 3, FEES);
     story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
@@ -284,7 +284,7 @@ fn settle_on_cash(story: &mut Story) -> (BundleId, Backups) {
         let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
         from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
     });
-    story.wait_past_close(750);
+    story.wait_until_slot_age(750);
     assert_eq!(has_part(story, CASH, id), Ok(true), "the story needs a commit");
     (id, backups)
 }
@@ -338,7 +338,7 @@ fn after_a_power_cut_a_bundle_of_the_open_link_expires_though_its_ledger_stays_d
         let mut story = start();
         let [id, _] = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
         story.lose(move |_, from, _, message| from.group == unheard && is_vote(message));
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         power_cut(&mut story, &[CASH]);
         story.wait_ms(60_000);
         assert_eq!(story.tally(&[id]), [(outcome, 1)].into(), "it is pending long after its expiry");
@@ -361,7 +361,7 @@ fn a_late_certificate_of_a_forgotten_leader_splits_nothing() {
         let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
         from.group == BUILDER && ![BUILDER, ARCHIVES].contains(&to.group) && is_news
     });
-    story.wait_past_close(750);
+    story.wait_until_slot_age(750);
     switch_off(&mut story, &[BUILDER, GATEWAYS]);
     put_back(&mut story, &backups);
     story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
@@ -466,7 +466,7 @@ fn a_leader_that_wakes_beside_old_disks_does_not_decide_its_link_again() {
 fn a_ledger_that_is_overridden_beside_backups_gets_its_part_of_a_forgotten_link() {
     let network = Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat());
     let (spare, mut story) = (Name::new("payments-2"), Story::start(0, network, genesis(5, 100)));
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     let id = order(&mut story, 1, CASH);
     story.wait_ms(50);
     let (backups, survivor) = (back_up(&story, &[BUILDER]), story.leader(TICKETS));
@@ -503,7 +503,7 @@ fn a_second_override_of_one_backup_splits_nothing() {
     switch_off(&mut story, &[BUILDER]);
     let backup = story.back_up(survivor);
     override_on(&mut story);
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     let id = order(&mut story, 1, CASH);
     story.wait_ms(2000);
@@ -637,7 +637,7 @@ fn a_failure_is_told_again_after_a_power_cut_and_an_override_long_after_its_expi
     for down_ms in [0, 120_000] {
         let mut story = start();
         let id = pay_twice(&mut story, 7, [CASH, FEES]);
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         let told = story.status(id);
         assert!(matches!(told, Status::Failed { .. }), "the story needs a failure");
         power_cut(&mut story, &[CASH, FEES]);
@@ -697,14 +697,14 @@ fn a_late_certificate_splits_nothing_though_its_ledger_fails_over_after_it_was_a
             keep(&kept, from, to, message);
             from.group == TICKETS && is_vote(message)
         });
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         let (backups, kept) = (back_up(&story, &[BUILDER]), calls.clone());
         story.lose(move |_, from, to, message| {
             keep(&kept, from, to, message);
             let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
             from.group == BUILDER && ![BUILDER, ARCHIVES].contains(&to.group) && is_news
         });
-        story.wait_past_close(750);
+        story.wait_until_slot_age(750);
         switch_off(&mut story, &[BUILDER, GATEWAYS]);
         put_back(&mut story, &backups);
         let kept = calls.clone();
@@ -882,7 +882,7 @@ fn a_builder_group_that_was_down_during_a_change_fails_a_bundle() {
 #[test]
 fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
     let mut story = miss_a_revision();
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     let ids = open_a_link(&mut story);
     story.wait_ms(60_000);
     assert_eq!(story.tally(&ids), [("expired", 2)].into(), "they are still pending");
@@ -891,7 +891,7 @@ fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
 #[test]
 fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back() {
     let mut story = miss_a_revision();
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
     let id = order(&mut story, 1, CASH);
     story.wait_ms(100);

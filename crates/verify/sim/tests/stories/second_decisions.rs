@@ -58,7 +58,7 @@ fn override_after(
     let (alice, leader, mut lost) = (Story::user(1), story.leader(BUILDER), story.members(BUILDER));
     let survivor = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
     let purchase = story.sign(&alice, 60, buy_seats(alice.address(), CASH, 1, 1));
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     let id: BundleId = story.send(&purchase).unwrap();
 
     story.wait_ms(100);

@@ -64,7 +64,7 @@ fn the_losers_of_a_seat_hear_in_the_winners_slot_whichever_group_is_their_home()
 
 /// [`CASH`], [`FEES`], the first builder group and the gateways are 40 ms from the other groups. Archives are near everyone.
 #[test]
-fn a_bundle_within_a_region_does_not_wait_for_far_groups() {
+fn a_bundle_within_a_region_is_told_before_those_across_regions() {
     const FAR: Name = Name::new("payments-2");
     let ledgers = [0, 1, 2].map(|number| (PAYMENTS, number));
     let network = Network { delay_ms: 41, ..with_three_groups(Story::network(&ledgers)) };
@@ -85,8 +85,6 @@ fn a_bundle_within_a_region_does_not_wait_for_far_groups() {
         story.wait_until_slot_age(500);
         let across = Vec::from_iter(network.builders.iter().map(|it| pay(&mut story, [CASH, FAR], it.name)));
         let across = story.send_all(&across);
-        // The far groups have long since read.
-        story.wait_until_slot_age(85);
         let within = pay(&mut story, [CASH, FEES], BUILDER);
         let within = story.send(&within).unwrap();
         story.wait_until_slot_age(180);

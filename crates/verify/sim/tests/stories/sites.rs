@@ -36,10 +36,10 @@ impl Waits {
     }
 }
 
-fn nation(seed: u64, apart_ms: u64, close_ms: u64) -> Story {
+fn nation(seed: u64, apart_ms: u64, round_ms: u64) -> Story {
     let mut network = Network { delay_ms: 0, gateways: vec![0, 1, 2], ..Story::network(&THREE_LEDGERS) };
     GROUPS.into_iter().for_each(|group| *network.members_mut(group).unwrap() = (0..5).collect());
-    let mut story = Story::start_with_close(seed, network, genesis(2, 1_000_000), close_ms);
+    let mut story = Story::start_with_rounds(seed, network, genesis(2, 1_000_000), round_ms);
     story.delay_by(move |from, to| if city(from) == city(to) { 0 } else { apart_ms });
     story.wait_ms(12_000);
     story
@@ -106,8 +106,8 @@ fn delays_ms(story: &mut Story) -> Vec<u64> {
 
 #[test]
 fn the_city_with_every_leader_goes_dark_at_any_step_of_a_slot_and_nothing_is_refused_or_late() {
-    for (close_ms, age_ms) in [(0, 0), (0, 100), (0, 900), (400, 100), (400, 500)] {
-        let mut story = nation(age_ms, APART_MS, close_ms);
+    for (round_ms, age_ms) in [(0, 0), (0, 100), (0, 900), (40, 100), (40, 500)] {
+        let mut story = nation(age_ms, APART_MS, round_ms);
 
         let waits = shop(&mut story, 2500, 25, |story, now_ms| {
             if now_ms == 1000 + age_ms {
@@ -125,7 +125,12 @@ fn the_city_with_every_leader_goes_dark_at_any_step_of_a_slot_and_nothing_is_ref
 
 #[test]
 fn a_city_that_returns_gets_its_leads_back_once_each_and_no_transaction_misses_its_slot() {
-    let mut story = nation(0, APART_MS, 400);
+    // A lead waits 10 s for a moment in which no link is open, and rounds under load leave none.
+    [(0, 0), (40, 10_000)].into_iter().for_each(|(round_ms, later_ms)| return_a_city(round_ms, later_ms));
+}
+
+fn return_a_city(round_ms: u64, later_ms: u64) {
+    let mut story = nation(0, APART_MS, round_ms);
     assert_eq!(delays_ms(&mut story), [APART_MS; 7]);
     darken(&mut story);
     story.wait_ms(3000);
@@ -134,7 +139,8 @@ fn a_city_that_returns_gets_its_leads_back_once_each_and_no_transaction_misses_i
     assert!(leaders(&mut story).iter().all(|&number| number >= 2), "a lead has gone back too soon");
     let moves = story.times_reached(Point::HandedOver);
 
-    let [single_ms, bundle_ms] = shop(&mut story, RETURNED_AFTER_MS - 28_000, 47, |_, _| {}).longest_ms();
+    let [single_ms, bundle_ms] =
+        shop(&mut story, RETURNED_AFTER_MS + later_ms - 28_000, 47, |_, _| {}).longest_ms();
 
     assert_eq!(leaders(&mut story), [0; 4]);
     assert_eq!(story.times_reached(Point::HandedOver), moves + 4);

@@ -37,7 +37,7 @@ fn resume_with_a_link_open(
         from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
             || !is_committed && from.group == TICKETS && is_vote(message)
     });
-    story.wait_past_close(750);
+    story.wait_until_slot_age(750);
     assert_eq!(has_part(&mut story, CASH, id), Ok(is_committed), "the story needs that decision");
     switch_off(&mut story, &[CASH, BUILDER, GATEWAYS]);
     story.wait_ms(3000);
@@ -200,7 +200,7 @@ fn a_pause_or_a_step_of_one_clock_leaves_nothing_held_for_a_ledger_that_is_down(
         let mut story = start();
         let ids = [order(&mut story, 1, CASH), order(&mut story, 2, FEES)];
         story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         kill(&mut story, &[CASH]);
         let replica = story.members(BUILDER)[place];
         if is_paused {
@@ -288,7 +288,7 @@ fn a_pause_of_a_builder_group_leaves_nothing_held_for_a_ledger_that_is_down() {
     let mut story = start();
     let id = order(&mut story, 1, CASH);
     story.lose(|_, from, _, message| from.group == CASH && is_vote(message));
-    story.wait_past_close(100);
+    story.wait_until_slot_age(100);
     kill(&mut story, &[CASH]);
     story.members(BUILDER).into_iter().for_each(|id| story.stall_for(id, 1, 2500));
     story.wait_ms(30_000);

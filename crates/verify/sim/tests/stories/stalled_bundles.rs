@@ -113,7 +113,7 @@ fn bundles_land_on_two_ledgers_that_limit_their_blocks_and_differ_in_their_order
         let mut story =
             Story::start_with_policies(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100), policies);
         let sales: Vec<_> = (1..=100).map(|seat| purchase(&mut story, CASH, seat, 60)).collect();
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         let ids = story.send_all(&sales);
         story.wait_ms(62_000);
         assert_eq!(story.tally(&ids), [("applied", 100)].into(), "{order:?}");
@@ -144,7 +144,7 @@ fn bundles_take_the_last_room_of_two_ledgers_that_differ_in_their_order() {
     run(&mut story, &issuer, caps(1000 + 2 * COUNTER_BYTES));
     story.wait_ms(2000);
 
-    story.wait_past_close(300);
+    story.wait_until_slot_age(300);
     let ids = [1, 2, 3, 4, 5, 6].map(|stranger| run(&mut story, &alice, gifts(stranger)));
     story.wait_ms(4000);
     assert_eq!(story.tally(&ids), [("applied", 2), ("state_full", 4)].into());
@@ -225,7 +225,7 @@ fn a_chain_outlasts_blocks_that_are_too_small_for_its_lenders() {
         gifts.push(story.sign(&alice, 60, steps.into()));
         purchases.push(story.sign(stranger, 60, buy_seats(stranger.address(), CASH, seat, 1)));
     }
-    story.wait_past_close(200);
+    story.wait_until_slot_age(200);
     let (gifts, purchases) = (story.send_all(&gifts), story.send_all(&purchases));
     story.wait_ms(30_000);
     assert_eq!(story.tally(&gifts), [("applied", 25)].into());
@@ -444,7 +444,7 @@ fn a_bundle_spends_in_one_slot_what_another_groups_bundle_brings() {
     for has_one_home in [true, false] {
         let ((network, mut story), [alice, bob]) = (two_builder_groups(), [1, 2].map(Story::user));
         let payments = [(&alice, bob.address(), 100, true), (&bob, SHOP, 200, has_one_home)];
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         let ids = payments.map(|(wallet, to, amount, is_first)| {
             let from = wallet.address();
             let steps = [Step::transfer(CASH, from, to, amount), Step::transfer(FEES, from, SHOP, 1)];
@@ -464,13 +464,13 @@ fn a_ledger_that_falls_silent_delays_no_bundle_that_does_not_touch_it() {
     for is_silent in [false, true] {
         let (mut story, bob) =
             (Story::start(0, Story::network(&THREE_LEDGERS), genesis(3, 100)), Story::user(2));
-        story.wait_past_close(100);
+        story.wait_until_slot_age(100);
         let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, bob.address(), SHOP, 1));
         let bundles = [purchase(&mut story, CASH, 1, 60), story.sign(&bob, 60, steps.into())];
         let [_, id] = bundles.map(|bundle| story.send(&bundle).unwrap());
         story.wait_until_slot_age(990);
         story.lose(move |_, from, _, _| is_silent && from.group == TICKETS);
-        story.wait_past_close(250);
+        story.wait_until_slot_age(250);
         assert_eq!(story.tally(&[id]), [("applied", 1)].into(), "beside a silent ledger: {is_silent}");
     }
 }

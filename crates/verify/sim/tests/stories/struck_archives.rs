@@ -425,7 +425,7 @@ fn go_back_into_a_link(setback: Setback, strike: Strike, later_ms: u64, down: &[
         let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
         from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
     });
-    scene.story.wait_past_close(750);
+    scene.story.wait_until_slot_age(750);
     assert_eq!(has_part(&mut scene.story, CASH, id), Ok(true), "the story needs a commit");
     scene.story.wait_ms(later_ms);
     kill(&mut scene.story, &[&[BUILDER], down].concat());

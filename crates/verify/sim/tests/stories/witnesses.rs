@@ -260,7 +260,7 @@ fn old_disks_do_not_lose_what_was_acknowledged_a_moment_ago() {
 fn old_disks_do_not_lose_an_outcome_that_was_told_a_moment_ago() {
     for is_polled in [false, true] {
         let mut story = start();
-        story.wait_past_close(500);
+        story.wait_until_slot_age(500);
         let payment = vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)];
         let bundle = story.sign(&Story::user(1), 600, payment);
         let id = story.send(&bundle).unwrap();
@@ -296,7 +296,7 @@ fn old_disks_do_not_lose_their_part_of_a_bundle_that_was_applied_a_moment_ago() 
         let mut story = start();
         story.make_leader(NodeId { group: BUILDER, number: leader });
         story.wait_ms(1_000);
-        story.wait_past_close(500);
+        story.wait_until_slot_age(500);
         let purchase = story.sign(&Story::user(1), 600, buy_seats(Story::user(1).address(), CASH, 1, 1));
         let id = story.send(&purchase).unwrap();
         story.wait_until_slot_age(950);
@@ -342,7 +342,7 @@ fn stops_without_the_ledgers_leaders((mut story, backups): (Story, Vec<(NodeId, 
 
 /// Returns backups of the builder group that have the link open.
 fn settle_on_one_ledger(mut story: Story) -> (Story, Vec<(NodeId, MemoryDisk)>) {
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     let purchase = story.sign(&Story::user(1), 600, buy_seats(Story::user(1).address(), CASH, 1, 1));
     let id = story.send(&purchase).unwrap();
     story.lose(|_, _, _, it| {
@@ -351,14 +351,14 @@ fn settle_on_one_ledger(mut story: Story) -> (Story, Vec<(NodeId, MemoryDisk)>) 
             Some(Message::Answer { response: Response::Vote { .. }, .. } | Message::WitnessMessage(_))
         )
     });
-    story.wait_past_close(100);
+    story.wait_until_slot_age(100);
     let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, from, to, message| {
         let is_regular = is_witness_message(message);
         let is_cut_off = to.is_gateway() || to.group == TICKETS && is_certificate(message);
         from.group == BUILDER && (is_regular || is_cut_off)
     });
-    story.wait_past_close(500);
+    story.wait_until_slot_age(500);
     assert!(matches!(story.ask(0, GetPart { ledger: CASH, id }), Ok(PartStatus::Included { .. })));
     (story, backups)
 }

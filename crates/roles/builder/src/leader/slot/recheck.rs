@@ -5,7 +5,7 @@ use std::{iter, sync::Arc};
 use sb_execution::{Footprint, PartKeys, Reading, Rules, Scratch, Verdict, View};
 use sb_group::{PartVerdict, Request, Response, RoleState};
 use sb_host::Point;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Failure, Name, Reason, Step, action};
+use sb_protocol::{BundleId, CheckedBundle, Failure, Name, Reason};
 
 use super::verdicts::believed;
 use crate::{FailedPart, leader::Context};
@@ -20,35 +20,15 @@ pub(crate) enum Moment {
     Open,
     /// At once, for those that surely fail on a base. This answer waits for a second replica to find the same.
     Now,
-    /// At once, for those that came after the cut, and only if their seats are gone. For lack of anything else they wait
-    /// for the next cut, since their senders may count on a single that it will run.
-    Seats,
-    /// The same once the link is settled, for those that came after the cut and found the last seats held.
-    LastSeats,
-}
-
-/// Whether `step` buys, sells or reserves seats.
-pub(crate) fn takes_seats(step: &Step) -> bool {
-    matches!(step.action, action::BUY_TICKET | action::SELL_TICKET | action::RESERVE_SEATS)
-}
-
-/// Whether `failure` says that the seats which `bundle` wants are gone.
-pub(crate) fn lacks_seats(bundle: &Bundle, failure: &Failure) -> bool {
-    let step = failure.step.and_then(|step| bundle.steps.get(usize::from(step) - 1));
-    matches!(failure.reason, Reason::SoldOut | Reason::SeatTaken) && step.is_some_and(takes_seats)
 }
 
 impl Moment {
-    /// What `bundle` is to fail as, given this `verdict` on its part on `ledger`.
-    fn failure(self, verdict: Verdict, bundle: &Bundle, ledger: Name) -> Option<Failure> {
+    /// What a bundle is to fail as, given this `verdict` on its part on `ledger`.
+    fn failure(self, verdict: Verdict, ledger: Name) -> Option<Failure> {
         match verdict {
             // It had time for the part when it was first asked, and may have again.
             Verdict::No(Failure { reason: Reason::TooBusy, .. }) if self != Self::Now => None,
-            Verdict::No(failure)
-                if !matches!(self, Self::Seats | Self::LastSeats) || lacks_seats(bundle, &failure) =>
-            {
-                Some(failure)
-            }
+            Verdict::No(failure) => Some(failure),
             Verdict::Depends(step) if self == Self::Open => Some(Failure::at(step, ledger, Reason::Held)),
             _ => None,
         }
@@ -85,7 +65,7 @@ impl Recheck {
     }
 
     pub(crate) fn request(&self) -> Request {
-        let patient = matches!(self.moment, Moment::Settled | Moment::LastSeats);
+        let patient = self.moment == Moment::Settled;
         match (self.rules.gives_verdicts(), self.looks_ahead) {
             (true, true) => Request::JudgeAhead { ids: self.ids.clone() },
             (true, false) => Request::Judge { ids: self.ids.clone(), patient },
@@ -133,7 +113,7 @@ impl Recheck {
         for (id, keys) in iter::zip(ids, keys) {
             let Some(CheckedBundle { bundle, .. }) = cx.core().pending(&id) else { continue };
             let failure_on =
-                |state: &Scratch| moment.failure(state.run(&*rules, bundle, ledger, keys), bundle, ledger);
+                |state: &Scratch| moment.failure(state.run(&*rules, bundle, ledger, keys), ledger);
             match failure_on(&state) {
                 None => judged.others.push(id),
                 Some(_) if with_singles.as_ref().is_some_and(|it| failure_on(it).is_none()) => {
@@ -160,7 +140,7 @@ impl Recheck {
         let mut judged = Judged::default();
         for (place, (id, verdict)) in iter::zip(self.ids, verdicts).enumerate() {
             let Some(CheckedBundle { bundle, .. }) = cx.core().pending(&id) else { continue };
-            match believed(verdict, bundle, ledger).and_then(|it| self.moment.failure(it, bundle, ledger)) {
+            match believed(verdict, bundle, ledger).and_then(|it| self.moment.failure(it, ledger)) {
                 None => judged.others.push(id),
                 Some(_) if may_be_helped.get(place) == Some(&true) => judged.helped.push(id),
                 Some(failure) => judged.failed.push(FailedPart::by_verdict(id, ledger, failure)),

@@ -5,7 +5,7 @@
 //! Only a bundle of the bulk can fail here. A later one may have been sent after its values were read, or after
 //! a single that brings what it lacks at the next cut.
 
-use std::{collections::BTreeMap, mem};
+use std::mem;
 
 use sb_execution::{Chained, Effects, Verdict};
 use sb_protocol::{Address, BundleId, CheckedBundle, Failure, Name, Reason, sabotage::Bug};
@@ -15,7 +15,6 @@ use super::{
     copy::Part,
     deferrals::Short,
     draft::{Draft, Drafted, Lane},
-    recheck::lacks_seats,
 };
 use crate::leader::overload::held::Blocked;
 
@@ -299,23 +298,6 @@ impl Simulation {
             false
         });
         failed
-    }
-
-    /// Takes out those that have found their seats gone, by the ledger that has shown so.
-    pub(crate) fn take_seatless(
-        &mut self,
-        Draft { bundles, lanes, .. }: &Draft,
-    ) -> BTreeMap<Name, Vec<BundleId>> {
-        let mut seatless = BTreeMap::<_, Vec<_>>::new();
-        self.waiting.retain(|&Waiting { at, first_stop: (lane, _), first_try, .. }| {
-            let is_seatless =
-                first_try.is_err_and(|failure| lacks_seats(&bundles[at].bundle.bundle, &failure));
-            if is_seatless {
-                seatless.entry(lanes[usize::from(lane)].copy.ledger).or_default().push(bundles[at].id);
-            }
-            !is_seatless
-        });
-        seatless
     }
 
     /// The ledgers on which the [blocked](Self::blocked) bundles did not last stop, but for those that give verdicts.

@@ -102,8 +102,13 @@ impl Line {
     /// Releases what has waited for a cut, and returns its weight.
     pub(super) fn begin_slot(&mut self) -> usize {
         self.put_off.clear();
-        let cuts = Vec::from_iter(self.queues.keys().copied().filter(|it| matches!(it, Until::Cut(_))));
-        cuts.into_iter().map(|until| self.release(until, usize::MAX)).sum()
+        self.release_all(|until| matches!(until, Until::Cut(_)))
+    }
+
+    /// Has all those go into the next draft whose wait `is_over`, and returns their weight.
+    pub(super) fn release_all(&mut self, is_over: impl Fn(&Until) -> bool) -> usize {
+        let over = Vec::from_iter(self.queues.keys().copied().filter(is_over));
+        over.into_iter().map(|until| self.release(until, usize::MAX)).sum()
     }
 
     /// Counts that `ledger` has said *not now* to the bundle `id`.

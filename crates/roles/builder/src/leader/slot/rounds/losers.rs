@@ -12,7 +12,7 @@ use sb_protocol::{BundleId, Name};
 
 use super::{
     super::{
-        Phase, Slot, World,
+        Slot, World,
         deferrals::credited,
         draft::Drafted,
         errands::Errands,
@@ -53,17 +53,18 @@ impl Losers {
         self.helped.get(id).filter(|(helper, _)| *helper == ledger).map(|&(_, last_cut)| last_cut < height)
     }
 
-    /// Has those of these bundles fail that now surely fail on `ledger`, though no round has shown that.
-    pub(super) fn judge_again(&mut self, world: &mut World, ledger: Name, ids: Vec<BundleId>) {
-        self.ask(
-            world,
-            ledger,
-            Recheck::new(world.cx, ledger, ids, Moment::Settled).map(Recheck::looking_ahead),
-        );
-    }
-
-    fn ask(&mut self, World { cx, ledgers, .. }: &mut World, ledger: Name, recheck: Option<Recheck>) {
-        if let Some(recheck) = recheck {
+    /// Has those of these bundles fail that surely fail on `ledger` at this `moment`. One that `looks_ahead` spares
+    /// those that a saved single may help.
+    pub(super) fn judge(
+        &mut self,
+        World { cx, ledgers, .. }: &mut World,
+        ledger: Name,
+        ids: Vec<BundleId>,
+        moment: Moment,
+        looks_ahead: bool,
+    ) {
+        if let Some(recheck) = Recheck::new(cx, ledger, ids, moment) {
+            let recheck = if looks_ahead { recheck.looking_ahead() } else { recheck };
             let call = ledgers.call(cx.host, ledger, recheck.request(), Asked::Loser(recheck));
             self.calls.add(cx, ledgers, call);
         }
@@ -77,22 +78,29 @@ impl Slot {
         world: &mut World,
         rounds: &mut Rounds,
         round: &Round,
-        simulation: &Simulation,
+        simulation: &mut Simulation,
     ) {
         let (Round { draft, .. }, Rounds { line, losers, shares, is_contended, .. }) = (round, rounds);
-        let rest = || simulation.rest(draft);
         // No bundle fails for lack of what another brings, if that one only needs another round.
         let short = simulation.short(draft);
-        let delayed = rest().filter(|(_, stop)| !matches!(stop, Stop::Fails(_))).map(|(it, _)| &it.bundle);
+        // After a whole round the next is a slot away, so only those count that a silent ledger has kept out.
+        let is_delayed = |(it, stop): &(&Drafted, Stop)| match round.whole {
+            Some(_) => !it.is_known(&draft.lanes),
+            None => !matches!(stop, Stop::Fails(_)),
+        };
+        let delayed = simulation.rest(draft).filter(is_delayed).map(|(it, _)| &it.bundle);
         let delayed = delayed.chain(line.unstaged()).take_while(|_| !short.is_empty());
         let credits: HashSet<_> = delayed.flat_map(|it| credited(&it.bundle)).collect();
         self.deferrals.grant(round.slot, &short, |it| credits.contains(it) || line.awaits_credit(it));
+        if world.cx.network.builders.len() > 1 {
+            simulation.give_up_on_spent_credits(draft);
+        }
 
         let mut failing = BTreeMap::<_, Vec<_>>::new();
         let (mut retried_weight, mut retried_of) = (0, HashMap::<_, usize>::new());
         let mut helped_weight = 0;
         losers.blocked.clear();
-        for (Drafted { turn, id, bundle, parts }, stop) in rest() {
+        for (Drafted { turn, id, bundle, parts }, stop) in simulation.rest(draft) {
             for &(lane, _) in parts {
                 let ledger = draft.lanes[usize::from(lane)].copy.ledger;
                 if let Some(share) =
@@ -105,7 +113,9 @@ impl Slot {
                 _ if world.cx.core().turn(id).is_none() => {}
                 Stop::Fails(lane) if !self.deferrals.has(id) => {
                     let (ledger, base) = (lane.copy.ledger, lane.copy.base().expect("it has answered"));
-                    let has_had_its_cut = losers.has_had_its_cut(id, ledger, base.height);
+                    let has_had_its_cut = round
+                        .whole
+                        .map_or_else(|| losers.has_had_its_cut(id, ledger, base.height), |_| Some(true));
                     // While it waits for the cut, other bundles may bring what it lacks, or take what the singles bring.
                     helped_weight += if has_had_its_cut == Some(false) { bundle.weight() } else { 0 };
                     if has_had_its_cut != Some(false) || helped_weight <= MAX_RETRIED_WEIGHT {
@@ -114,6 +124,7 @@ impl Slot {
                     line.park(Until::Cut(ledger), *turn, bundle);
                 }
                 Stop::Unready | Stop::Fails(_) => line.retry(world.cx, id),
+                Stop::Depends(..) if round.whole.is_some() => line.retry(world.cx, id),
                 Stop::Depends(lane, signer) => {
                     let count = retried_of.entry((lane.copy.ledger, signer)).or_default();
                     let most = if *count < FIRSTS_PER_SIGNER {
@@ -134,12 +145,7 @@ impl Slot {
         *is_contended = retried_weight * CONTENDED_PART > draft.weight;
         // Only a ledger's leader has read the round's state, so none fails on that alone.
         for ((ledger, has_had_its_cut), ids) in failing {
-            let recheck = Recheck::new(world.cx, ledger, ids, Moment::Now);
-            losers.ask(
-                world,
-                ledger,
-                if has_had_its_cut { recheck } else { recheck.map(Recheck::looking_ahead) },
-            );
+            losers.judge(world, ledger, ids, Moment::Now, !has_had_its_cut);
         }
         losers.blocked.values_mut().for_each(|ids| ids.retain(|id| !self.deferrals.has(id)));
 
@@ -153,11 +159,11 @@ impl Slot {
 
     /// `ledger` has settled a round. Unless the next is under way, the bundles that lost to this one hear of it now.
     pub(crate) fn round_settled(&mut self, world: &mut World, ledger: Name) {
-        if let Phase::Rounds(rounds) = &mut self.phase
-            && matches!(rounds.stage, Stage::Between)
+        let rounds = &mut self.rounds;
+        if matches!(rounds.stage, Stage::Between)
             && let Some(ids) = rounds.losers.blocked.remove(&ledger)
         {
-            rounds.losers.judge_again(world, ledger, ids);
+            rounds.losers.judge(world, ledger, ids, Moment::Settled, true);
         }
     }
 
@@ -172,7 +178,7 @@ impl Slot {
         let are_parked = recheck.moment == Moment::Now;
         let Judged { failed, helped, others, height } = recheck.judge(world.cx, ledger, response);
         self.failures.fail(world.cx, world.ledgers, failed);
-        let Phase::Rounds(rounds) = &mut self.phase else { return };
+        let rounds = &mut self.rounds;
         for &id in &helped {
             let before = rounds.losers.helped.entry(id).or_insert((ledger, height));
             if before.0 != ledger {

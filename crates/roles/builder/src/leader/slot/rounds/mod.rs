@@ -8,30 +8,36 @@
 //! staged. So a lone bundle waits for nothing, and under load each round takes in all that came during the last.
 //! The next round is drafted while this one is voted on. A round that links nothing skips `Logging` and `Voting`.
 //! Once a slot has no time for another round, its link is ended. A new leader carries on from the log.
+//!
+//! A network without rounds has one in each slot, which is its [`whole`] link.
 
 mod line;
 mod losers;
 mod patience;
 mod reading;
 mod voting;
+mod whole;
 
 use std::{collections::BTreeMap, mem};
 
 use sb_group::{Request, Response};
 use sb_host::Point;
-use sb_protocol::{BundleId, Name, Status, sabotage::Bug};
+use sb_protocol::{BundleId, Name, Reason, Status, sabotage::Bug};
 
 use self::{
     line::{Line, Until},
     losers::Losers,
     patience::Patience,
     voting::Voting,
+    whole::{Deadlines, Whole},
 };
 use super::{
-    DRAFT_STEP, DUE_DRAFT_STEP, Phase, Slot, Step, World,
+    DRAFT_STEP, DUE_DRAFT_STEP, Slot, World,
     answer_times::Times,
     draft::{Draft, Limits},
     errands::Errands,
+    liveness::Liveness,
+    recheck::Moment,
 };
 use crate::{
     BuilderCommand,
@@ -72,6 +78,8 @@ struct Round {
     asked_ms: u64,
     /// Whether it is the one round in a slot that tries all that [rests](Until::Review) again.
     is_review: bool,
+    /// Its deadlines, if it is its slot's whole link.
+    whole: Option<Deadlines>,
 }
 
 /// What one ledger has had of the present slot.
@@ -93,8 +101,11 @@ impl Share {
 
 /// What lasts from round to round. Moments are uptimes.
 #[derive(Default)]
-pub(super) struct Rounds {
+pub(crate) struct Rounds {
     stage: Stage,
+    /// Whether the next round is to be its slot's whole link.
+    is_whole: bool,
+    whole: Whole,
     /// The last round, while the votes that commit all of it are on their way through the log. The next round's entry
     /// comes after theirs, so it need not wait for them.
     deciding: Option<(Round, Voting)>,
@@ -125,19 +136,20 @@ pub(super) struct Rounds {
 
 impl Rounds {
     /// Carries on with the link that the log has left, if any.
-    pub(super) fn new(World { cx, ledgers, .. }: &mut World) -> Self {
-        let mut rounds = Self { slot: cx.slot(), ..Self::default() };
+    pub(super) fn new(cx: &mut Context, ledgers: &mut Ledgers) -> Self {
+        let (mut rounds, open) = (Self { slot: cx.slot(), ..Self::default() }, cx.core().undecided());
+        if let Some(open) = open {
+            let whole = (!open.is_round()).then(|| Deadlines::of_found_link(cx));
+            let round = Round { slot: open.slot, begun_ms: cx.host.uptime_ms(), whole, ..Round::default() };
+            rounds.stage = Stage::Voting(round, Voting::new(cx, open.number, None));
+        }
         let Some(link) = cx.core().unended() else { return rounds };
-        let open = cx.core().undecided();
         let decisions = link.ledgers().flat_map(|(ledger, _)| {
             link.decisions_for(ledger).chain(open.and_then(|round| round.certificate(ledger)))
         });
-        let decisions = Vec::from_iter(decisions);
-        if let Some(open) = open {
-            let round = Round { slot: open.slot, begun_ms: cx.host.uptime_ms(), ..Round::default() };
-            rounds.stage = Stage::Voting(round, Voting::new(cx, open.number, None));
+        for decision in Vec::from_iter(decisions) {
+            rounds.send_decision(cx, ledgers, decision);
         }
-        decisions.into_iter().for_each(|decision| rounds.send_decision(cx, ledgers, decision));
         rounds
     }
 
@@ -149,17 +161,12 @@ impl Rounds {
         }
     }
 
-    /// The weight in line for the next round.
-    pub(super) fn in_line(&self, cx: &Context) -> usize {
-        let in_round = match &self.stage {
-            Stage::Reading(round) | Stage::Logging(round, _) => round.draft.weight,
-            Stage::Between | Stage::Voting(..) => 0,
-        };
-        cx.core().weight().saturating_sub(in_round + cx.core().linked_weight() + self.line.passed_over())
-    }
-
     /// When the next round is likely to begin.
-    pub(super) fn need(&self, cx: &Context) -> Need {
+    pub(crate) fn need(&self, cx: &Context) -> Need {
+        if self.is_whole {
+            let is_now = self.whole.is_due(cx) || self.whole.awaits_staging();
+            return Need::Link { in_ms: if is_now { 0 } else { cx.until_next_slot_ms() } };
+        }
         let length_ms = self.length.steady_ms();
         let over_ms = match &self.stage {
             Stage::Between => 0,
@@ -170,20 +177,58 @@ impl Rounds {
         Need::Round { in_ms: self.due_ms.max(over_ms).saturating_sub(cx.host.uptime_ms()), length_ms }
     }
 
+    /// Whether the open link's last certificates should come soon, so that no instalment is worth its cost.
+    pub(crate) fn is_on_time(&self, cx: &Context) -> bool {
+        match &self.stage {
+            Stage::Voting(Round { slot, whole: Some(_), .. }, _) => {
+                cx.since_ms(*slot) < cx.network.timing().grace_ms
+            }
+            _ => true,
+        }
+    }
+
     pub(super) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
         for (id, _) in outcomes {
             self.line.forget(id);
             self.losers.forget(id);
         }
+        // Those that fail as held may be most of what has been drafted since their link was decided.
+        let was_held =
+            |(_, status): &(_, Status)| matches!(status, Status::Failed(it) if it.reason == Reason::Held);
+        if self.is_whole && outcomes.iter().any(was_held) {
+            self.review_at_ms = 0;
+        }
     }
 
-    pub(super) fn ended(&mut self) {
+    /// The entry that ends a link of rounds has been applied.
+    pub(crate) fn ended(&mut self) {
         self.is_ending = false;
     }
 
     /// Whether `ledger` may be in the next round.
-    fn is_up(&self, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
-        is_up(&self.patience, &self.shares, cx, ledgers, ledger)
+    fn is_up(&self, liveness: &Liveness, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
+        let is_there = if self.is_whole {
+            liveness.expects(cx, ledgers, ledger)
+        } else {
+            ledgers.leader(cx.host, ledger).is_some()
+                && !self.patience.is_late(ledger)
+                && self.shares.get(&ledger).is_none_or(|it| !it.is_used_up())
+        };
+        is_there && !is_in_arrears(cx, ledger)
+    }
+
+    /// The most that the next round's bundles may weigh.
+    fn cap(&self) -> usize {
+        if self.is_whole { Request::MAX_LINK_WEIGHT } else { MAX_WEIGHT + self.room_for_rested() }
+    }
+
+    /// The same for their parts on `ledger`.
+    fn cap_on(&self, ledger: Name) -> usize {
+        if self.is_whole {
+            return self.whole.cap_on(ledger);
+        }
+        let used = self.shares.get(&ledger).map_or(0, |it| it.weight);
+        MAX_BLOCK_WEIGHT.saturating_sub(used).min(MAX_WEIGHT_ON_LEDGER + self.room_for_rested())
     }
 
     /// Notes that `ledger` has given no use to a read or an offer. At the slot's end that is no fault of its own.
@@ -196,17 +241,29 @@ impl Rounds {
     fn redraft(&mut self, cx: &Context) {
         let next = mem::take(&mut self.next);
         next.bundles.iter().for_each(|it| self.line.retry(cx, &it.id));
+        if self.is_whole {
+            // It is a review, and has a slot in which to look at all the line.
+            self.line.release_all(|until| !matches!(until, Until::Up(_) | Until::Cut(_)));
+            self.line.renew();
+        }
     }
 
     /// Frees what has waited for a new slot, or for a review.
     fn follow_time(&mut self, cx: &Context) {
         let slot = cx.slot();
         let mut released = 0;
+        // A link that was begun in rounds is ended first.
+        let is_whole = cx.round_ms() == 0 && cx.core().unended().is_none();
+        if mem::replace(&mut self.is_whole, is_whole) != is_whole {
+            self.whole.resume(cx);
+            (self.rested, self.review_at_ms) = (None, 0);
+            self.redraft(cx);
+        }
         if mem::replace(&mut self.slot, slot) != slot {
             self.shares.clear();
             released += self.line.begin_slot();
         }
-        if self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
+        if !is_whole && self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
             released += *self.rested.insert(self.line.release(Until::Review, usize::MAX));
         }
         if released > 0 {
@@ -243,29 +300,33 @@ impl Rounds {
     }
 }
 
-fn is_up(
-    patience: &Patience,
-    shares: &BTreeMap<Name, Share>,
-    cx: &Context,
-    ledgers: &Ledgers,
-    ledger: Name,
-) -> bool {
-    ledgers.leader(cx.host, ledger).is_some()
-        && !patience.is_late(ledger)
-        && shares.get(&ledger).is_none_or(|it| !it.is_used_up())
-        && !is_in_arrears(cx, ledger)
-}
-
 impl Slot {
-    /// Does what is due. It leaves the phase once the network has no rounds, and the last link has ended.
-    pub(super) fn advance_rounds(&mut self, world: &mut World, mut rounds: Box<Rounds>) -> Step {
+    /// The weight in line for the next round.
+    pub(crate) fn in_line(&self, cx: &Context) -> usize {
+        let Rounds { stage, line, is_whole, .. } = &self.rounds;
+        let in_round = match stage {
+            Stage::Reading(round) | Stage::Logging(round, _) => round.draft.weight,
+            Stage::Between | Stage::Voting(..) => 0,
+        };
+        // Between the reviews of other rounds, those that are held are parked.
+        let held = if *is_whole { self.held.weight() } else { 0 };
+        cx.core().weight().saturating_sub(in_round + cx.core().linked_weight() + line.passed_over() + held)
+    }
+
+    /// Does what is due, and returns when to look again.
+    pub(super) fn advance_rounds(&mut self, world: &mut World, rounds: &mut Rounds) -> u64 {
         rounds.follow_time(world.cx);
         rounds.patience.give_up_on_the_silent(world.cx, world.ledgers);
-        let mut wake_ms = match mem::take(&mut rounds.stage) {
-            Stage::Reading(round) => self.await_round_reads(world, &mut rounds, round),
+        let wake_ms = match mem::take(&mut rounds.stage) {
+            Stage::Reading(round) => self.await_round_reads(world, rounds, round),
+            Stage::Voting(..) if Bug::LinkOpenBundle.is_planted() && rounds.whole.is_due(world.cx) => {
+                rounds.patience.stop_waiting();
+                (rounds.line, rounds.next) = Default::default();
+                0
+            }
             Stage::Voting(round, mut voting) => {
-                let wake_ms = self.collect_round_votes(world, &mut rounds, &round, &mut voting);
-                if voting.is_sure() && !round.is_review {
+                let wake_ms = self.collect_round_votes(world, rounds, &round, &mut voting);
+                if voting.is_sure() && !round.is_review && round.whole.is_none() {
                     rounds.deciding = Some((round, voting));
                 } else {
                     rounds.stage = Stage::Voting(round, voting);
@@ -277,24 +338,20 @@ impl Slot {
                 u64::MAX
             }
         };
-        let (cx, is_between) = (&*world.cx, matches!(rounds.stage, Stage::Between));
-        if is_between && cx.round_ms() == 0 && cx.core().unended().is_none() {
-            self.slot = cx.core().last_slot();
-            return (Phase::Idle, 0);
-        }
-        if !matches!(rounds.stage, Stage::Reading(_)) {
-            wake_ms = wake_ms.min(self.prepare_round(world, &mut rounds, is_between));
-        }
-        (Phase::Rounds(rounds), wake_ms)
+        self.judge_unvoted(world, &mut rounds.whole);
+        let blind_until_ms = self.liveness.blind_until_ms(world.cx);
+        let is_between = matches!(rounds.stage, Stage::Between);
+        wake_ms.min(match rounds.stage {
+            Stage::Reading(_) => u64::MAX,
+            _ if world.cx.host.uptime_ms() < blind_until_ms => blind_until_ms,
+            _ if rounds.is_whole => self.prepare_whole(world, rounds, is_between),
+            _ => self.prepare_round(world, rounds, is_between),
+        })
     }
 
     /// Drafts the next round, and begins it or ends the link when that is due. Returns when to look again.
     fn prepare_round(&mut self, world: &mut World, rounds: &mut Rounds, is_between: bool) -> u64 {
         let (now_ms, slot) = (world.cx.host.uptime_ms(), world.cx.slot());
-        let blind_until_ms = self.liveness.blind_until_ms(world.cx);
-        if now_ms < blind_until_ms {
-            return blind_until_ms;
-        }
         let next_ms = rounds.next_round_ms(world.cx);
         rounds.due_ms = world.cx.uptime_at(slot, next_ms.unwrap_or(world.cx.network.slot_ms));
         let unended = world.cx.core().unended().filter(|_| is_between && !rounds.is_ending);
@@ -322,11 +379,8 @@ impl Slot {
                 rounds.line.renew();
             }
         }
-        if rounds.next.has_missed(|ledger| rounds.is_up(world.cx, world.ledgers, ledger)) {
-            rounds.redraft(world.cx);
-        }
-        let is_drafted = self.draft_round(world, rounds, None, is_due);
-        if is_due && (is_drafted || rounds.next.weight >= MAX_WEIGHT + rounds.room_for_rested()) {
+        let is_drafted = self.draft_next(world, rounds, is_due);
+        if is_due && (is_drafted || rounds.next.weight >= rounds.cap()) {
             if rounds.rested.take().is_some() {
                 self.begin_review(world, rounds);
             } else if !rounds.next.bundles.is_empty() {
@@ -346,33 +400,37 @@ impl Slot {
         }
     }
 
-    /// Adds some more to this `draft` or else to the next, and says whether that was all that can be drafted for now.
+    /// Adds some more to the next draft, and says whether that was all that can be drafted for now.
+    fn draft_next(&mut self, world: &mut World, rounds: &mut Rounds, is_due: bool) -> bool {
+        if rounds.next.has_missed(|ledger| rounds.is_up(&self.liveness, world.cx, world.ledgers, ledger)) {
+            rounds.redraft(world.cx);
+        }
+        let mut next = mem::take(&mut rounds.next);
+        let is_drafted = self.draft_round(world, rounds, &mut next, is_due);
+        rounds.next = next;
+        is_drafted
+    }
+
+    /// The same for any `draft`.
     fn draft_round(
         &mut self,
         world: &mut World,
         rounds: &mut Rounds,
-        draft: Option<&mut Draft>,
+        draft: &mut Draft,
         is_due: bool,
     ) -> bool {
-        let World { cx, ledgers, staging } = world;
-        let more = rounds.room_for_rested();
-        let Rounds { line, next, patience, shares, .. } = rounds;
-        let cap_on = |ledger| {
-            let used = shares.get(&ledger).map_or(0, |it| it.weight);
-            MAX_BLOCK_WEIGHT.saturating_sub(used).min(MAX_WEIGHT_ON_LEDGER + more)
-        };
-        let is_up = |ledger| is_up(patience, shares, cx, ledgers, ledger);
+        let (World { cx, ledgers, staging }, mut line) = (world, mem::take(&mut rounds.line));
+        let is_up = |ledger| rounds.is_up(&self.liveness, cx, ledgers, ledger);
+        let cap_on = |ledger| rounds.cap_on(ledger);
+        // A whole round takes bundles that are on their way, since they have until its reads are over.
         let limits = Limits {
-            needs_staging: true,
-            ..Limits::new(cx, &is_up, (MAX_WEIGHT + more, &cap_on), &self.held)
+            needs_staging: !rounds.is_whole,
+            ..Limits::new(cx, &is_up, (rounds.cap(), &cap_on), &self.held)
         };
-        line.draft(
-            cx,
-            &limits,
-            staging,
-            (draft.unwrap_or(next), is_due),
-            if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP },
-        )
+        let step = if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP };
+        let is_drafted = line.draft(cx, &limits, staging, (draft, is_due), step);
+        rounds.line = line;
+        is_drafted
     }
 
     /// Does what is done once in a slot, and begins a round if there is anything to try.
@@ -380,14 +438,15 @@ impl Slot {
         let cx = &mut *world.cx;
         // It keeps away from the slot's start, where rounds wait for the cuts.
         rounds.review_at_ms = cx.uptime_at(cx.slot() + 1, cx.network.slot_ms / 4);
-        for (ledger, load) in rounds.line.left_over() {
+        // A whole round has looked at the line anew, so its lanes have counted all that is left over.
+        for (ledger, load) in rounds.line.left_over().filter(|_| !rounds.is_whole) {
             if world.ledgers.leader(cx.host, ledger).is_some() {
                 self.admission.left_over(ledger, load);
             }
         }
         rounds.next.lanes.iter().for_each(|lane| self.admission.left_over(lane.copy.ledger, lane.left_over));
         for (ledger, ids) in world.staging.take_to_screen(cx.core()) {
-            rounds.losers.judge_again(world, ledger, ids);
+            rounds.losers.judge(world, ledger, ids, Moment::Settled, !rounds.is_whole);
         }
         if rounds.next.bundles.is_empty() {
             self.held.replace(&[]);
@@ -398,7 +457,10 @@ impl Slot {
 
     /// Takes the answer of `ledger` to a round's read or offer.
     pub(crate) fn round_answered(&mut self, world: &mut World, ledger: Name, response: Response) {
-        let Phase::Rounds(rounds) = &mut self.phase else { return };
+        if matches!(response, Response::Base { .. } | Response::Checked { .. }) {
+            self.note_base(world.cx, ledger);
+        }
+        let rounds = &mut self.rounds;
         let Some(answered) = rounds.patience.answered(world.cx, ledger) else { return };
         match (&mut rounds.stage, answered) {
             (_, patience::Answered::Late { decision }) => {

@@ -19,7 +19,7 @@ const FACTOR: u64 = 2;
 /// A round takes about a millisecond to read and simulate this much weight...
 const READ_WEIGHT_PER_MS: usize = 2000;
 /// ...and a ledger is given one for this much.
-const WEIGHT_PER_MS: usize = 250;
+pub(super) const WEIGHT_PER_MS: usize = 250;
 
 /// What a ledger has been asked.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,6 +87,10 @@ impl Patience {
         !self.awaited.is_empty()
     }
 
+    pub(super) fn awaited(&self) -> impl Iterator<Item = Name> {
+        self.awaited.keys().copied()
+    }
+
     pub(super) fn awaits(&self, ledger: Name) -> bool {
         self.awaited.contains_key(&ledger)
     }
@@ -97,7 +101,7 @@ impl Patience {
 
     /// Stops waiting, and returns the ledgers that have not answered.
     pub(super) fn stop_waiting(&mut self) -> Vec<Name> {
-        let ledgers = self.awaited.keys().copied().collect();
+        let ledgers = self.awaited().collect();
         self.late.extend(mem::take(&mut self.awaited).into_iter().map(|(ledger, it)| (ledger, (it, None))));
         ledgers
     }
@@ -111,14 +115,20 @@ impl Patience {
 
     /// A ledger that will never answer its old question may yet answer a new one.
     pub(super) fn give_up_on_the_silent(&mut self, cx: &Context, ledgers: &mut Ledgers) {
-        let now_ms = cx.host.uptime_ms();
-        for (_, (asked, _)) in self.late.extract_if(.., |_, (it, _)| now_ms >= it.at_ms + MEMORY_MS) {
+        if let Some(asked_by_ms) = cx.host.uptime_ms().checked_sub(MEMORY_MS) {
+            self.give_up_on_the_late(ledgers, asked_by_ms);
+        }
+    }
+
+    /// Cancels the questions that were asked by this uptime, and are not waited for.
+    pub(super) fn give_up_on_the_late(&mut self, ledgers: &mut Ledgers, asked_by_ms: u64) {
+        for (_, (asked, _)) in self.late.extract_if(.., |_, (it, _)| it.at_ms <= asked_by_ms) {
             ledgers.cancel(asked.call);
         }
     }
 
     /// What half of the ledgers have lately taken. With `so_far`, one that is awaited counts for as long as it has been.
-    fn usual_ms(&self, cx: &Context, question: Question, so_far: bool) -> u64 {
+    pub(super) fn usual_ms(&self, cx: &Context, question: Question, so_far: bool) -> u64 {
         let waited_ms =
             |ledger| Some(cx.host.uptime_ms() - self.awaited.get(&ledger).filter(|_| so_far)?.at_ms);
         let usual_ms = self.times[question as usize].usual_ms(cx, waited_ms);
@@ -160,7 +170,7 @@ impl Patience {
         };
         let is_slow =
             |&ledger: &Name| is_slow_at(Question::Read, ledger) || is_slow_at(Question::Offer, ledger);
-        self.awaited.keys().copied().filter(is_slow).collect()
+        self.awaited().filter(is_slow).collect()
     }
 
     /// Whether a round of this `slot`, which began at the uptime `begun_ms`, may still reach the ledgers if it is logged now.

@@ -8,7 +8,7 @@ use sb_protocol::{Name, split_round_number};
 
 use super::{
     super::{
-        Phase, Slot, World,
+        Slot, World,
         copy::Asking,
         draft::Draft,
         simulation::{Linked, Portion, Simulation},
@@ -18,7 +18,7 @@ use super::{
     voting::Voting,
 };
 use crate::{
-    BuilderCommand, Opening,
+    BuilderCommand, Link, Opening,
     leader::{Asked, Context},
 };
 
@@ -45,8 +45,16 @@ impl Slot {
     /// Begins a round with the next draft.
     pub(super) fn begin_round(&mut self, world: &mut World, rounds: &mut Rounds, is_review: bool) {
         let (slot, begun_ms) = (world.cx.slot(), world.cx.host.uptime_ms());
-        let mut round =
-            Round { slot, draft: mem::take(&mut rounds.next), begun_ms, is_review, ..Round::default() };
+        let whole = rounds.is_whole.then(|| self.deadlines(world, rounds));
+        rounds.whole.deadlines = whole;
+        let mut round = Round {
+            slot,
+            draft: mem::take(&mut rounds.next),
+            begun_ms,
+            is_review,
+            whole,
+            ..Round::default()
+        };
         self.read(world, rounds, &mut round);
         rounds.begun = Rounds::beat(world.cx);
         let next_ms = rounds.next_round_ms(world.cx).unwrap_or(world.cx.network.slot_ms);
@@ -56,16 +64,14 @@ impl Slot {
     /// Asks the ledgers on which the `round` has parts about those that are new. No other ledger hears of the round.
     fn read(&mut self, World { cx, ledgers, .. }: &mut World, rounds: &mut Rounds, round: &mut Round) {
         round.asked_ms = cx.host.uptime_ms();
+        // No bundle fails on the answers alone, and the true leader refuses an offer on a false base. But that would
+        // cost a whole round its slot.
+        let unconfirmed = round.whole.is_none() || !cx.network.confirms_bases(round.draft.weight);
         for copy in round.draft.lanes.iter_mut().map(|lane| &mut lane.copy).filter(|it| it.has_parts()) {
-            // No bundle fails on this answer alone, and the true leader refuses an offer on a false base.
-            let asking = Asking {
-                slot: round.slot,
-                close_ms: 0,
-                unconfirmed: true,
-                linked: 0,
-                order: &self.check_order,
-            };
-            if copy.base().is_none() && !rounds.is_up(cx, ledgers, copy.ledger) {
+            let close_ms = round.whole.map_or(0, |it| it.extra_ms);
+            let asking =
+                Asking { slot: round.slot, close_ms, unconfirmed, linked: 0, order: &self.check_order };
+            if copy.base().is_none() && !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger) {
                 copy.end();
             } else if let Some(request) = copy.ask(asking) {
                 let call = ledgers.call(cx.host, copy.ledger, request, Asked::Round);
@@ -80,7 +86,7 @@ impl Slot {
     /// Adds what has come since the `round` began, and reads for that too.
     fn top_up(&mut self, world: &mut World, rounds: &mut Rounds, round: &mut Round) {
         rounds.line.renew();
-        self.draft_round(world, rounds, Some(&mut round.draft), true);
+        self.draft_round(world, rounds, &mut round.draft, true);
         self.read(world, rounds, round);
     }
 
@@ -91,6 +97,21 @@ impl Slot {
         rounds: &mut Rounds,
         mut round: Round,
     ) -> u64 {
+        if let Some(deadlines) = round.whole {
+            let until_ms = self.whole_reads_end_ms(world, rounds, &round, deadlines);
+            let has_time_gone_back = round.slot > world.cx.slot() + 1;
+            if let Some(until_ms) =
+                until_ms.filter(|&it| world.cx.host.uptime_ms() < it && !has_time_gone_back)
+            {
+                rounds.stage = Stage::Reading(round);
+                return until_ms;
+            }
+            self.end_whole_reads(world.cx, &mut rounds.whole, &round.draft, &rounds.patience.stop_waiting());
+            let read_ms = world.cx.host.uptime_ms() - round.begun_ms;
+            world.cx.host.observe("round_read_ms", read_ms);
+            self.simulate_round(world, rounds, round);
+            return u64::MAX;
+        }
         let (cx, Draft { bundles, lanes, .. }) = (&mut *world.cx, &round.draft);
         let is_too_late =
             !rounds.patience.may_be_in_time(cx, round.slot, round.begun_ms) || round.slot > cx.slot() + 1;
@@ -130,27 +151,29 @@ impl Slot {
     }
 
     fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) {
-        let (mut simulation, Round { slot, draft, .. }) = (Simulation::default(), &mut round);
+        let (mut simulation, Round { slot, draft, whole, .. }) = (Simulation::default(), &mut round);
         let leave = self.leave(world, *slot);
         simulation.begin_pass(draft, draft.bundles.len(), &leave);
         let Linked { plain, chained } = simulation.run_batch(draft, Portion::All, &leave);
         let has_linked = plain.len() + chained.len() > 0;
         if has_linked {
             chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
-            world.cx.propose(BuilderCommand::Round(Opening {
-                slot: *slot,
-                turns: plain,
-                chained,
-                bases: draft.bases(),
-            }));
+            let opening = Opening { slot: *slot, turns: plain, chained, bases: draft.bases() };
+            world.cx.propose(match whole {
+                Some(_) => BuilderCommand::Open(opening),
+                None => BuilderCommand::Round(opening),
+            });
             // A look for the last round's last tries must not meet this round's holds.
-            self.calls.drain(..).for_each(|call| drop(world.ledgers.cancel(call)));
+            self.cancel_looks(world.ledgers);
         }
         for lane in draft.lanes.iter().filter(|lane| lane.is_used) {
             rounds.shares.entry(lane.copy.ledger).or_default().weight += lane.load.total();
         }
         self.end_checks(world, draft, u64::MAX, rounds.line.next_turn());
-        self.sort_the_rest(world, rounds, &round, &simulation);
+        self.sort_the_rest(world, rounds, &round, &mut simulation);
+        if round.whole.is_some() {
+            self.end_whole_simulation(world, &mut rounds.whole, &round.draft, &simulation);
+        }
         rounds.line.renew();
         if has_linked {
             rounds.stage = Stage::Logging(round, world.cx.host.uptime_ms());
@@ -158,18 +181,22 @@ impl Slot {
     }
 
     /// The round's entry has been applied.
-    pub(in super::super) fn round_logged(&mut self, World { cx, .. }: &mut World) {
-        let Phase::Rounds(rounds) = &mut self.phase else {
-            unreachable!("a leader applies only its own rounds")
-        };
+    pub(crate) fn round_logged(&mut self, world: &mut World) {
+        let rounds = &mut self.rounds;
         let Stage::Logging(round, proposed_ms) = mem::take(&mut rounds.stage) else {
             unreachable!("a leader logs one round at a time");
         };
-        // All its bundles may have been cancelled, or rounds may have been switched off.
+        // Its bundles may have been cancelled, or rounds may have been switched off.
+        if round.whole.is_some() {
+            let offered =
+                Vec::from_iter(world.cx.core().undecided().into_iter().flat_map(Link::awaited_ledgers));
+            rounds.whole.pass(world, |ledger| offered.binary_search(&ledger).is_ok());
+        }
+        let cx = &mut *world.cx;
         let Some(number) = cx.core().undecided().map(|it| it.number) else {
             return rounds.give_up(cx, &round);
         };
-        let is_first = split_round_number(number).is_some_and(|(_, index)| index == 0);
+        let is_first = split_round_number(number).is_none_or(|(_, index)| index == 0);
         cx.host.reach(if is_first { Point::AfterOpen } else { Point::AfterBatch });
         rounds.stage = Stage::Voting(round, Voting::new(cx, number, Some(proposed_ms)));
     }

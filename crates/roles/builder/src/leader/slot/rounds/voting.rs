@@ -4,16 +4,17 @@ use std::{cmp::Reverse, mem};
 
 use sb_group::{BUNDLE_LOG, Request, Response, SLOT_LOG};
 use sb_host::Point;
-use sb_protocol::{Certificate, LinkAt, Name, RoundVote, Veto, split_round_number};
+use sb_protocol::{Certificate, LinkAt, Name, RoundVote, Veto, sabotage::Bug, split_round_number};
 
 use super::{
-    super::{Phase, Slot, World, votes::take_turns},
+    super::{Slot, World, votes::take_turns},
     Round, Rounds, Stage,
     patience::Question,
 };
 use crate::{
-    BuilderCommand, Offer,
+    BuilderCommand, CheckedVote, Offer,
     leader::{Asked, Context, Ledgers},
+    link::whole_number,
 };
 
 /// How far the wait for votes has come.
@@ -27,11 +28,20 @@ enum Wait {
     Over,
 }
 
+/// One ledger's word on a round.
+struct Answer {
+    ledger: Name,
+    /// `None` if it has missed the round, or gave no good vote.
+    vote: Option<CheckedVote>,
+    /// That vote as it came, unless the round is a whole link.
+    round_vote: Option<RoundVote>,
+}
+
 pub(super) struct Voting {
     pub(super) number: u64,
     wait: Wait,
     /// Those that are not yet in the log, and the uptime at which the first came.
-    answers: Vec<(Name, Option<RoundVote>)>,
+    answers: Vec<Answer>,
     first_answer_ms: u64,
     /// Whether some bundle has been void, and has kept its turn.
     any_kept_turn: bool,
@@ -60,14 +70,22 @@ impl Voting {
 
     pub(super) fn hear(&mut self, cx: &Context, ledger: Name, response: Response) {
         let round = cx.core().recent(self.number).expect("the round is open");
-        let vote = if let Response::RoundVote(vote) = response { Some(*vote) } else { None };
-        let is_good = |vote: &RoundVote| round.check_round_vote(cx.network, ledger, vote.clone()).is_some();
-        if vote.as_ref().is_some_and(|vote| !is_good(vote)) {
+        let has_voted = matches!(response, Response::RoundVote(_) | Response::Vote { .. });
+        let (vote, round_vote) = match response {
+            Response::RoundVote(vote) if round.is_round() => {
+                let checked = round.check_round_vote(cx.network, ledger, (*vote).clone());
+                let round_vote = checked.as_ref().map(|_| *vote);
+                (checked, round_vote)
+            }
+            Response::Vote { vote, covers } if !round.is_round() => {
+                (round.check_vote(cx.network, ledger, vote, covers), None)
+            }
+            _ => (None, None),
+        };
+        if has_voted && vote.is_none() {
             tracing::error!(%ledger, round = self.number, "refused a vote");
-            self.answers.push((ledger, None));
-        } else {
-            self.answers.push((ledger, vote));
         }
+        self.answers.push(Answer { ledger, vote, round_vote });
         if self.answers.len() == 1 {
             self.first_answer_ms = cx.host.uptime_ms();
         }
@@ -81,13 +99,17 @@ impl Rounds {
         // The largest takes longest to run.
         offers.sort_by_key(|offer| Reverse(offer.parts.len()));
         let half = offers.len().div_ceil(2);
-        let (link, round) = split_round_number(number).expect("it is a round's");
+        let (link, round) = (whole_number(number), split_round_number(number).map(|(_, index)| index));
         for (count, Offer { ledger, base, parts, chained }) in (1..).zip(offers) {
             for id in &parts {
                 tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link, round, "offered");
             }
-            let call =
-                ledgers.call(cx.host, ledger, Request::Round { number, base, parts, chained }, Asked::Round);
+            let request = match round {
+                Some(_) => Request::Round { number, base, parts, chained },
+                // A ledger skips the batches that it has had from an earlier release's leader.
+                None => Request::Offer { number, base, first: 0, parts, chained, last: true },
+            };
+            let call = ledgers.call(cx.host, ledger, request, Asked::Round);
             self.patience.ask(cx, ledger, Question::Offer, call);
             if count == half {
                 cx.host.reach(Point::MidOffer);
@@ -134,10 +156,12 @@ impl Slot {
         let Wait::Since(offered_ms) = voting.wait else { return u64::MAX };
         let (cx, patience) = (&*world.cx, &rounds.patience);
         let weight = round.work().max(cx.core().linked_weight());
-        let until_ms = match patience.awaits_any() {
-            true => patience
+        let until_ms = match round.whole {
+            _ if !patience.awaits_any() => 0,
+            Some(_) if Bug::LinkOpenBundle.is_planted() => u64::MAX,
+            Some(deadlines) => deadlines.votes_end_ms(cx, round.slot, offered_ms),
+            None => patience
                 .deadline_ms(cx, (Question::Offer, offered_ms), weight, || rounds.has_others_waiting()),
-            false => 0,
         };
         let log_at_ms = voting.first_answer_ms + cx.network.timing().straggler_ms;
         if !voting.answers.is_empty() && now_ms >= log_at_ms.min(until_ms) {
@@ -150,12 +174,16 @@ impl Slot {
         rounds.length.note(now_ms - round.begun_ms);
         world.cx.host.observe("round_voted_ms", now_ms - offered_ms);
         let late = rounds.patience.stop_waiting();
-        if !late.is_empty() {
+        // An earlier release's leader may have told outcomes, and left their booking to a later entry.
+        if !late.is_empty() || world.cx.core().has_unbooked() {
             voting.is_unanimous = false;
             for ledger in late {
                 let parts = world.cx.core().recent(number).map_or(0, |it| it.parts_of(ledger).len());
                 rounds.shares.entry(ledger).or_default().offered += parts;
                 self.liveness.missed(world.cx, ledger);
+                if round.whole.is_some() {
+                    rounds.whole.missed(ledger, parts);
+                }
             }
             world.cx.propose(BuilderCommand::Close { number });
         }
@@ -169,46 +197,60 @@ impl Slot {
         round: &Round,
         voting: &mut Voting,
     ) {
-        let (mut votes, number) = (mem::take(&mut voting.answers), voting.number);
+        let (mut answers, number) = (mem::take(&mut voting.answers), voting.number);
         voting.is_unanimous &=
-            votes.iter().all(|(_, it)| it.as_ref().is_some_and(|it| it.vote.vetoes.is_empty()));
-        take_turns(&mut votes, number, |(ledger, _)| *ledger);
-        world.cx.propose(BuilderCommand::RoundVotes { number, votes: votes.clone() });
-        for (ledger, vote) in votes {
+            answers.iter().all(|it| it.vote.as_ref().is_some_and(|it| it.vetoes().is_empty()));
+        take_turns(&mut answers, number, |it| it.ledger);
+        world.cx.propose(if round.whole.is_some() {
+            let votes = answers.iter().map(|it| (it.ledger, it.vote.clone())).collect();
+            BuilderCommand::Votes { number, votes, tells_first: false }
+        } else {
+            let votes = answers.iter().map(|it| (it.ledger, it.round_vote.clone())).collect();
+            BuilderCommand::RoundVotes { number, votes }
+        });
+        for Answer { ledger, vote, round_vote } in answers {
             let logged = world.cx.core().recent(number).expect("the round is open");
             let (parts, base) =
                 (logged.parts_of(ledger).len(), logged.base_of(ledger).expect("one of its ledgers"));
-            let Some(RoundVote { vote, oldest_open, .. }) = vote else {
-                if round.slot == rounds.slot {
+            let Some(vote) = vote else {
+                if round.whole.is_some() {
+                    self.whole_missed(world.cx, &mut rounds.whole, ledger, parts);
+                } else if round.slot == rounds.slot {
                     rounds.refused(ledger);
                     rounds.shares.entry(ledger).or_default().offered += parts;
                 }
                 continue;
             };
+            let vetoed = self.note_vetoes(world, (number, ledger), vote.vetoes(), vote.covers as usize);
+            if round.is_review && round_vote.is_none_or(|it| it.oldest_open == number) {
+                self.fail_if_held(world, ledger, base);
+            }
+            if round.whole.is_some() {
+                self.whole_voted(
+                    world,
+                    &mut rounds.whole,
+                    ledger,
+                    vetoed.iter().map(|&(id, _)| id).collect(),
+                );
+                continue;
+            }
             let share = rounds.shares.entry(ledger).or_default();
             (share.offered, share.decided) = (share.offered + parts, share.decided + parts);
-            for (id, veto) in self.note_vetoes(world, (number, ledger), &vote.vetoes, parts) {
-                if veto == Veto::NotNow {
-                    share.decided -= 1;
-                    rounds.line.note_put_off(id, ledger);
-                }
-            }
-            if round.is_review && oldest_open == number {
-                self.fail_if_held(world, ledger, base);
+            for (id, _) in vetoed.into_iter().filter(|&(_, veto)| veto == Veto::NotNow) {
+                share.decided -= 1;
+                rounds.line.note_put_off(id, ledger);
             }
         }
     }
 
     /// An entry has decided bundles of the open round, and all of them on the `settled` ledgers.
-    pub(in super::super) fn round_decided(
+    pub(crate) fn round_decided(
         &mut self,
         world: &mut World,
         settled: &[(Name, LinkAt)],
         any_kept_turn: bool,
     ) {
-        let (World { cx, ledgers, .. }, Phase::Rounds(rounds)) = (&mut *world, &mut self.phase) else {
-            return;
-        };
+        let (World { cx, ledgers, .. }, rounds) = (&mut *world, &mut self.rounds);
         let ((Some((_, voting)), _) | (_, Stage::Voting(_, voting))) =
             (&mut rounds.deciding, &mut rounds.stage)
         else {
@@ -216,13 +258,14 @@ impl Slot {
         };
         voting.any_kept_turn |= any_kept_turn;
         let (number, any_kept_turn) = (voting.number, voting.any_kept_turn);
-        for &(ledger, _) in settled {
+        // A whole link's certificates are its decisions.
+        for &(ledger, _) in settled.iter().filter(|_| split_round_number(number).is_some()) {
             let decision = cx.core().recent(number).and_then(|round| round.certificate(ledger));
             let decision = decision.expect("the entry has signed it");
             rounds.patience.keep_for_late_vote(&decision);
             rounds.send_decision(cx, ledgers, decision);
         }
-        if cx.core().undecided().is_some() {
+        if cx.core().undecided().is_some_and(|it| it.number == number) {
             return;
         }
 
