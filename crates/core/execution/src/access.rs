@@ -124,7 +124,7 @@ impl<'a> Access<'a> {
             Some(&Effect::Add(so_far)) => i128::from(so_far) + amount,
             _ => amount,
         };
-        let range = self.state.counter(&key);
+        let range = self.state.counter_to_change(&key, delta, most);
         let (low, high) = (i128::from(range.low) + delta, i128::from(range.high) + delta);
         if high < 0 || low > most.into() {
             return Err(Halt::No(otherwise));

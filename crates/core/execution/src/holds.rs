@@ -69,6 +69,11 @@ pub trait State {
     /// The counter `key`.
     fn counter(&self, key: &Key) -> Range;
 
+    /// The same, for a part that will have added `delta` to it in all, and may not raise it above `ceiling`.
+    fn counter_to_change(&self, key: &Key, _delta: i128, _ceiling: u64) -> Range {
+        self.counter(key)
+    }
+
     /// The cell `key`.
     fn cell(&self, key: &Key) -> CellView;
 

@@ -19,6 +19,7 @@ mod fates;
 mod holds;
 mod key;
 pub mod kinds;
+mod plans;
 mod reading;
 mod references;
 mod rules;
@@ -32,6 +33,7 @@ pub use contained::{is_panic_contained, unless_it_panics};
 pub use fates::{Fates, Trial};
 pub use holds::{CellView, Holds, Range, State, View};
 pub use key::{Key, Keys};
+pub use plans::{Plan, Plans};
 pub use reading::Reading;
 pub use references::References;
 pub use rules::{

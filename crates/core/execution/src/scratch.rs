@@ -2,23 +2,35 @@
 //!
 //! Finding a part's keys can be done at leisure, as bundles arrive; running it has to wait for the
 //! ledger's answer, and is then urgent. So a [`Footprint`] notes where each step's keys will be, and
-//! a [`Scratch`] runs an ordinary part with no hashing left to do.
+//! a [`Scratch`] runs an ordinary part with no hashing left to do. With a [`Plan`], it seldom runs the rules at all.
 
-use std::iter;
+use std::{hash::BuildHasher, iter};
 
-use hashbrown::{HashMap, HashSet};
+use bytes::Bytes;
+use hashbrown::{DefaultHashBuilder, HashSet, HashTable};
 use sb_protocol::{Bundle, Failure, Name, Payment, Reason, Step, sabotage::Bug};
 
 use crate::{
-    Access, CellView, Chained, Effect, Effects, Key, Keys, Range, Reading, Rules, State, Verdict, View,
+    Access, CellView, Chained, Effect, Effects, Key, Keys, Plan, Plans, Range, Reading, Rules, State,
+    Verdict, View,
     access::FEW_KEYS,
+    plans::{Need, Needs, Span, range},
     rules::{run_steps, run_with},
 };
 
 /// Names one part that was added to a [`Footprint`].
 #[derive(Debug, Clone, Copy)]
 pub struct PartKeys {
-    steps: (u32, u32),
+    steps: Span,
+    /// Those of its plan.
+    needs: Option<Span>,
+}
+
+impl PartKeys {
+    /// Whether it came with a dry run, so that its steps are unlikely to be looked at.
+    pub fn has_needs(self) -> bool {
+        self.needs.is_some()
+    }
 }
 
 /// The keys that some parts on one ledger touch.
@@ -26,7 +38,8 @@ pub struct PartKeys {
 pub struct Footprint {
     keys: Vec<Key>,
     /// Empty while the keys are few. Each failing part is run again on a footprint of its own.
-    place_of: HashMap<Key, u32>,
+    place_of: HashTable<u32>,
+    hasher: DefaultHashBuilder,
     /// Each step's keys in turn, as places in `keys`.
     places: Vec<u32>,
     /// Where in `places` each step's end.
@@ -44,27 +57,37 @@ impl Footprint {
             }
             self.step_ends.push(self.places.len() as u32);
         }
-        PartKeys { steps: (first, self.step_ends.len() as u32) }
+        PartKeys { steps: (first, self.step_ends.len() as u32), needs: None }
     }
 
     /// Returns the place of `key`, which is added unless it is there.
     fn insert(&mut self, key: Key) -> u32 {
         let end = self.keys.len() as u32;
-        if self.place_of.is_empty() && self.keys.len() >= FEW_KEYS {
-            self.place_of.extend(self.keys.iter().copied().zip(0..));
+        let Self { keys, place_of, hasher, .. } = self;
+        let hash = |&place: &u32| hasher.hash_one(keys[place as usize]);
+        if place_of.is_empty() && keys.len() >= FEW_KEYS {
+            (0..end).for_each(|place| _ = place_of.insert_unique(hash(&place), place, hash));
         }
-        let place = match self.place_of.is_empty() {
-            true => self.find(&key).unwrap_or(end),
-            false => *self.place_of.entry(key).or_insert(end),
+        if !place_of.is_empty() && place_of.len() == place_of.capacity() {
+            // Doubling would hash each key again once or twice.
+            place_of.reserve(3 * place_of.len(), hash);
+        }
+        let is_it = |&place: &u32| keys[place as usize] == key;
+        let place = match place_of.is_empty() {
+            true => (0..end).find(is_it).unwrap_or(end),
+            false => *place_of.entry(hasher.hash_one(key), is_it, hash).or_insert(end).get(),
         };
-        self.keys.extend((place == end).then_some(key));
+        if place == end {
+            keys.push(key);
+        }
         place
     }
 
     fn find(&self, key: &Key) -> Option<u32> {
+        let is_it = |&place: &u32| self.keys[place as usize] == *key;
         match self.place_of.is_empty() {
-            true => self.keys.iter().position(|own| own == key).map(|place| place as u32),
-            false => self.place_of.get(key).copied(),
+            true => (0..self.keys.len() as u32).find(is_it),
+            false => self.place_of.find(self.hasher.hash_one(key), is_it).copied(),
         }
     }
 
@@ -85,7 +108,7 @@ impl Footprint {
     }
 
     /// The places of the keys of the steps from `first` up to `end`.
-    fn places(&self, (first, end): (u32, u32)) -> &[u32] {
+    fn places(&self, (first, end): Span) -> &[u32] {
         let end_before =
             |step: u32| step.checked_sub(1).map_or(0, |last| self.step_ends[last as usize] as usize);
         &self.places[end_before(first)..end_before(end)]
@@ -123,12 +146,52 @@ pub struct Scratch {
     views: Vec<View>,
     /// For each key, what [`crate::Credits`] would have left to lend. Who lends it is for the ledger to say.
     unspent: Vec<u64>,
+    needs: Needs,
 }
 
 impl Scratch {
     /// As [`Footprint::add`].
     pub fn add(&mut self, rules: &dyn Rules, bundle: &Bundle, ledger: Name) -> PartKeys {
         self.footprint.add(rules, bundle, ledger)
+    }
+
+    /// The same for a part that has a `plan` among these `plans`.
+    pub fn add_planned(&mut self, plans: &Plans, plan: Plan) -> PartKeys {
+        let footprint = &mut self.footprint;
+        let (first_step, first_place) = (footprint.step_ends.len() as u32, footprint.places.len());
+        for &key in &plans.keys[range(plan.keys)] {
+            let place = footprint.insert(key);
+            footprint.places.push(place);
+        }
+        let mut end = first_place as u32;
+        for count in &plans.key_counts[range(plan.steps)] {
+            end += count;
+            footprint.step_ends.push(end);
+        }
+        let needs = plan.needs.map(|it| self.needs.copy(&plans.needs, it, &footprint.places[first_place..]));
+        PartKeys { steps: (first_step, footprint.step_ends.len() as u32), needs }
+    }
+
+    /// Whether the part's plan shows that it succeeds. If not, it may all the same: [run](Self::run) it.
+    pub fn goes_as_planned(&self, part: PartKeys) -> bool {
+        part.needs.is_some_and(|needs| self.needs.are_met(needs, &self.views))
+    }
+
+    /// As [`Scratch::hold`], for a part that [goes as planned](Self::goes_as_planned).
+    pub fn hold_planned(&mut self, part: PartKeys) {
+        for at in range(part.needs.expect("it goes as planned")) {
+            match self.needs.list[at] {
+                (place, Need::Counter { net, .. }) => self.hold_one(place as usize, &Effect::Add(net)),
+                (place, Need::Cell(_)) => self.hold_one(place as usize, &Effect::Read),
+            }
+        }
+    }
+
+    /// The cells that a dry run must guess right to come to these `effects` of the part, if one can.
+    pub fn cells_to_guess(&self, part: PartKeys, effects: &Effects) -> impl Iterator<Item = (Key, Bytes)> {
+        let only_reads = !effects.iter().any(|(_, effect)| matches!(effect, Effect::Write(_)));
+        let read = effects.iter().filter(move |(_, effect)| only_reads && *effect == Effect::Read);
+        read.map(move |(key, _)| (*key, PartState { scratch: self, part }.cell(key).value))
     }
 
     /// As [`Footprint::has_parts`].
@@ -158,7 +221,8 @@ impl Scratch {
 
     /// Whether all the keys of the part have been read.
     pub fn has_read(&self, part: PartKeys) -> bool {
-        self.footprint.places(part.steps).iter().all(|&place| (place as usize) < self.views.len())
+        self.unread().is_empty()
+            || self.footprint.places(part.steps).iter().all(|&place| (place as usize) < self.views.len())
     }
 
     /// Runs a part, changing nothing. `part` is what [`Footprint::add`] gave for these arguments.
@@ -215,19 +279,22 @@ impl Scratch {
     /// Counts an admitted part as open, for the parts that are run after it.
     pub fn hold(&mut self, part: PartKeys, effects: &Effects) {
         for (key, effect) in effects {
-            let place = self.footprint.place(part, key);
-            match (&mut self.views[place], effect) {
-                (View::Counter(range), &Effect::Add(delta)) if delta < 0 => range.low -= delta.unsigned_abs(),
+            self.hold_one(self.footprint.place(part, key), effect);
+        }
+    }
 
-                (View::Counter(range), Effect::Add(delta)) => {
-                    self.unspent[place] += delta.unsigned_abs();
-                    range.high += delta.unsigned_abs();
-                    range.low += if Bug::SpendOpenCredit.is_planted() { delta.unsigned_abs() } else { 0 };
-                }
-                (View::Cell(cell), Effect::Read) => cell.open_read = true,
-                (View::Cell(cell), Effect::Write(value)) => cell.open_write = Some(value.clone()),
-                _ => unreachable!("counters are added to, and cells read and written"),
+    #[inline]
+    fn hold_one(&mut self, place: usize, effect: &Effect) {
+        match (&mut self.views[place], effect) {
+            (View::Counter(range), &Effect::Add(delta)) if delta < 0 => range.low -= delta.unsigned_abs(),
+            (View::Counter(range), Effect::Add(delta)) => {
+                self.unspent[place] += delta.unsigned_abs();
+                range.high += delta.unsigned_abs();
+                range.low += if Bug::SpendOpenCredit.is_planted() { delta.unsigned_abs() } else { 0 };
             }
+            (View::Cell(cell), Effect::Read) => cell.open_read = true,
+            (View::Cell(cell), Effect::Write(value)) => cell.open_write = Some(value.clone()),
+            _ => unreachable!("counters are added to, and cells read and written"),
         }
     }
 

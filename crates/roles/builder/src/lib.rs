@@ -26,6 +26,7 @@ mod ancestry;
 mod leader;
 mod link;
 mod state;
+mod turns;
 
 use std::sync::Arc;
 
@@ -68,6 +69,6 @@ pub fn start(config: BuilderConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) ->
         host,
         disk,
         ServerConfig { replica, file, seal_check, key },
-        (setup, BuilderSettings { rulebook }),
+        (setup, BuilderSettings::new(rulebook)),
     )
 }

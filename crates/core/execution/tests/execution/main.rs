@@ -6,6 +6,7 @@ mod cap;
 mod carts;
 mod marketplace;
 mod money;
+mod plans;
 mod refusals;
 mod rule_two;
 mod sales;

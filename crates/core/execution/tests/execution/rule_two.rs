@@ -13,7 +13,7 @@ use proptest::{
     test_runner::TestRunner,
 };
 use sb_execution::{
-    Chained, Credits, Effects, Footprint, Key, Loan, PartKeys, Scratch, State, Verdict, View,
+    Chained, Credits, Effect, Effects, Key, Loan, PartKeys, Plans, Scratch, State, Verdict, View,
     kinds::{Marketplace, Money, Ticketing},
 };
 use sb_protocol::{Address, MAX_AMOUNT, Name, Step};
@@ -73,12 +73,16 @@ fn copy_of<'a>(
     books: &Books,
     offered: impl Iterator<Item = &'a Vec<Step>>,
 ) -> (Scratch, Vec<(Vec<Step>, PartKeys)>) {
-    let mut footprint = Footprint::default();
-    let parts =
-        offered.map(|steps| (steps.clone(), footprint.add(&*books.rules, &bundle(steps), books.ledger)));
-    let parts = parts.collect();
-    let views = footprint.keys().iter().map(|key| books.view(key)).collect();
-    (footprint.fill(views).expect("a view for each key"), parts)
+    let (mut plans, mut copy) = (Plans::default(), Scratch::default());
+    let mut add = |(count, steps): (usize, &Vec<Step>)| {
+        // A guess may be wrong from the start, and a right one goes stale as parts are held.
+        let guess = |key: &Key| if count % 3 == 2 { Default::default() } else { books.cell(key).value };
+        let plan = plans.add(&*books.rules, &bundle(steps), books.ledger, &guess);
+        (steps.clone(), copy.add_planned(&plans, plan))
+    };
+    let parts = offered.enumerate().map(&mut add).collect();
+    assert!(copy.take_in(copy.unread().iter().map(|key| books.view(key)).collect()));
+    (copy, parts)
 }
 
 impl History {
@@ -171,7 +175,11 @@ impl History {
 
     fn hold(&mut self, steps: Vec<Step>, part: Chained) {
         let (_, keys) = self.parts.iter().find(|(part, _)| *part == steps).expect("it was foreseen");
-        self.copy.hold_chained(*keys, &part);
+        if self.copy.goes_as_planned(*keys) {
+            self.copy.hold_planned(*keys);
+        } else {
+            self.copy.hold_chained(*keys, &part);
+        }
         self.now.holds.hold(&part.held());
         let first_of_link = self.admitted - self.credits.parts();
         let loans = self.credits.lend(&part.shortfalls);
@@ -236,8 +244,13 @@ impl History {
     fn check_copy(&self) {
         assert_eq!(self.copy.views().count(), self.keys.len());
         self.copy.views().for_each(|(key, view)| assert_eq!(*view, self.now.view(key)));
-        for (steps, keys) in &self.parts {
+        for (count, (steps, keys)) in self.parts.iter().enumerate() {
             let on_copy = self.copy.run(&*self.now.rules, &bundle(steps), self.now.ledger, *keys);
+            let writes = |(_, effect): &(Key, Effect)| matches!(effect, Effect::Write(_));
+            let can_be_planned = matches!(&on_copy, Verdict::Yes(effects) if !effects.iter().any(writes));
+            if self.copy.goes_as_planned(*keys) || count % 3 != 2 {
+                assert_eq!(self.copy.goes_as_planned(*keys), can_be_planned, "{steps:?}");
+            }
             assert_eq!(on_copy, self.now.run(steps), "the builder and the ledger agree on every part");
             let on_copy = self.copy.run_chained(&*self.now.rules, &bundle(steps), self.now.ledger, *keys);
             assert_eq!(on_copy, self.run_chained(steps));

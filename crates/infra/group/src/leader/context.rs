@@ -11,7 +11,7 @@ use sb_store::{Store, StoreError, reaching};
 
 use crate::{
     Admitted, Applicant, Call, Checked, Command, Gauge, GroupMachine, Message, Pulse, Request, Response,
-    RoleState, Route, Rule, Sheet, SheetsFor, SignedMark, Statuses, Trouble,
+    RoleState, Route, RowMaker, Rule, Sheet, SheetsFor, SignedMark, Statuses, Trouble,
     cross_check::CrossChecks,
     history::jobs::HistoryDone,
     leader::{checker::Checkers, saving::Checking},
@@ -46,8 +46,19 @@ pub trait Leader: Sized {
         true
     }
 
-    /// The last word on whether to save a bundle whose form and signatures are good.
-    fn admit(&mut self, cx: &mut Context<Self>, bundle: &CheckedBundle) -> Result<(), Refusal>;
+    /// In place of [`RoleState::row_maker`], for rows that only a leader needs.
+    fn row_maker(settings: &Self::Settings, network: &Arc<Network>) -> Option<RowMaker> {
+        None
+    }
+
+    /// The last word on whether to save a bundle whose form and signatures are good. If one of this node's workers has
+    /// checked it, it is a `row` of that worker's sheet.
+    fn admit(
+        &mut self,
+        cx: &mut Context<Self>,
+        bundle: &CheckedBundle,
+        row: Option<(&Sheet, usize)>,
+    ) -> Result<(), Refusal>;
 
     /// The moment to write to the log whatever has gathered: these `bundles` are being saved. They are the rows of the
     /// `sheets`, in the same order.
@@ -130,6 +141,9 @@ pub(crate) struct ReadDone {
     /// The read itself, if it needs the history store.
     pub(crate) again: Option<Read>,
 }
+
+/// The result of [`Context::discard`].
+pub(crate) struct Discarded;
 
 type Read = Box<dyn Fn() -> Result<Response, StoreError> + Send>;
 
@@ -386,6 +400,15 @@ impl<L: Leader> Context<'_, L> {
         true
     }
 
+    /// Has a worker free `value`. That is worth its wake only for some hundred allocations.
+    pub fn discard(&mut self, value: impl Send + 'static) {
+        let job = move || {
+            drop(value);
+            Box::new(Discarded) as _
+        };
+        self.host.spawn(Lane::Compute, Box::new(job));
+    }
+
     /// Whether old history leaves the group's disks, by being pruned or by moving to a history store.
     pub fn drops_history(&self) -> bool {
         self.network.retention_s.is_some() || self.machine().0.history.is_some()
@@ -410,7 +433,8 @@ impl<L: Leader> Context<'_, L> {
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>, is_urgent: bool) {
-        self.resources.checkers.of(is_urgent).row_maker = self.machine().0.row_maker();
+        self.resources.checkers.of(is_urgent).row_maker =
+            L::row_maker(self.settings, self.network).or_else(|| self.machine().0.row_maker());
         let followers = || followers(self.group, self.replica);
         self.resources.checkers.of(is_urgent).submit(self.host, self.network, followers, (purpose, bundles));
     }

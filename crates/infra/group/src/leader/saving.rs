@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
+    sync::Arc,
 };
 
 use sb_host::Point;
@@ -184,7 +185,9 @@ impl<L: Leader> Leadership<L> {
             Checking::ForRole(call) => return self.role.checked(cx, call, checked),
         };
         let Checked { verdicts, sheets } = checked;
-        self.gathered.sheets.extend(sheets);
+        self.gathered.sheets.extend(sheets.iter().cloned());
+        let rows = sheets.iter().flat_map(|sheet| (0..sheet.bundles().len()).map(move |row| (&**sheet, row)));
+        let mut rows = rows.peekable();
         let limits @ SavingLimits { next_cut_ms, .. } = cx.saving_limits();
         let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
         let mut unfit = BTreeMap::new();
@@ -194,6 +197,7 @@ impl<L: Leader> Leadership<L> {
             let Terms { sender, known, .. } = terms;
             let bundle =
                 known.map_or_else(|| checked.next().expect("a verdict for each that was checked"), Ok)?;
+            let row = rows.next_if(|&(sheet, row)| Arc::ptr_eq(&sheet.bundles()[row], &bundle));
             self.copies.note_passed(&bundle, arrived_ms, checked_ms);
             if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
@@ -220,7 +224,7 @@ impl<L: Leader> Leadership<L> {
                 }
                 (TimeVerdict::Save, Ok(())) => {}
             }
-            self.role.admit(cx, &bundle).inspect_err(|refusal| {
+            self.role.admit(cx, &bundle, row).inspect_err(|refusal| {
                 self.overloaded_by.add(Rule::Space, matches!(refusal, Refusal::Overloaded { .. }).into());
             })?;
             let id = bundle.id;

@@ -34,7 +34,11 @@ use crate::{
         old_frames::{OldFrames, OldFramesHashed},
         room::Room,
     },
-    leader::{Leadership, checker::CheckedHere, context::Resources},
+    leader::{
+        Leadership,
+        checker::CheckedHere,
+        context::{Discarded, Resources},
+    },
     recovery::{survey::Survey, tails::Tails},
     rollback::{Rollback, Scope},
     rpc::{
@@ -369,6 +373,7 @@ impl<L: Leader> Process for Server<L> {
         let Some(done) = self.complete_for_recovery(host, done) else { return Ok(()) };
         match done.downcast::<CheckedHere>() {
             Ok(checked) => self.checked_here(host, *checked),
+            Err(done) if done.is::<Discarded>() => {}
             Err(done) if done.is::<HistoryDone>() => {
                 self.mover.complete(host, &mut self.replica, *done.downcast().expect("that is its type"));
             }

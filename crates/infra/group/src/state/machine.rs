@@ -72,6 +72,9 @@ pub trait RoleState: Sized + Send + 'static {
     /// The bundle `id`, if it was saved and its final status is not stored.
     fn pending(&self, id: &BundleId) -> Option<&CheckedBundle>;
 
+    /// Makes it quicker to ask that of these few `ids`, as [`CheckedBundle::warm`] does.
+    fn warm<'a>(&self, _ids: impl Iterator<Item = &'a BundleId>) {}
+
     /// The final status of such a bundle, if it has been [told](Change::tell) already.
     fn told(&self, _id: &BundleId) -> Option<Status> {
         None
@@ -537,7 +540,9 @@ fn save(
         let bundles = sheet.bundles();
         for ((row, bundle), place) in bundles.iter().enumerate().zip(&mut places) {
             if row.is_multiple_of(CheckedBundle::WARM_BATCH) {
-                change.warm_statuses(bundles[row..].iter().take(CheckedBundle::WARM_BATCH).map(|it| &it.id));
+                let next = bundles[row..].iter().take(CheckedBundle::WARM_BATCH).map(|it| &it.id);
+                change.warm_statuses(next.clone());
+                core.warm(next);
             }
             let id = &bundle.id;
             let may_be_saved = !unsigned.contains_key(&place) && !id.is_expired_at(change.time_ms);

@@ -52,6 +52,11 @@ impl Sheet {
         self.rows.get_or_init(|| Box::new(make())).downcast_ref().expect("a role has one type of rows")
     }
 
+    /// The same, if they have been worked out.
+    pub fn ready_rows<T: Any>(&self) -> Option<&T> {
+        Some(self.rows.get()?.downcast_ref().expect("a role has one type of rows"))
+    }
+
     /// Sheets whose rows are just these `bundles`, in this order.
     ///
     /// Those that workers have `made` must be in the same order. Each is used if all its rows come together, and the

@@ -33,7 +33,8 @@ impl Statuses {
         Ok(Self { id_index: IdIndex::open(store, StreamId(0))?, ledgers: Arc::new(ledgers), late })
     }
 
-    pub(crate) fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
+    /// Makes it quicker to look up or record the statuses of these few `ids`.
+    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
         self.id_index.warm(ids.map(|id| &id.0));
     }
 

@@ -44,13 +44,14 @@ fn the_backlogs_of_down_ledgers_take_only_a_part_of_a_healthy_ledgers_room() {
     let share = Request::staged_share(&network) / 2;
     let backlog: Vec<_> =
         (0..share).map(|salt| bundle(&network, [hub, down[salt % 2]], salt as u64)).collect();
-    backlog.iter().chain(&backlog).for_each(|bundle| staging.keep(&network, bundle, 0, false));
+    backlog.iter().chain(&backlog).for_each(|bundle| staging.keep(&network, (&bundle.id, bundle), 0, false));
     assert_eq!(sent_to_hub(&staging), share / STRANDED_PART);
 
-    staging.keep(&network, &bundle(&network, [hub, up], 0), 0, true);
+    let healthy = bundle(&network, [hub, up], 0);
+    staging.keep(&network, (&healthy.id, &healthy), 0, true);
     assert_eq!(sent_to_hub(&staging), share / STRANDED_PART + 1);
 
-    backlog.iter().for_each(|bundle| staging.keep(&network, bundle, 1, true));
+    backlog.iter().for_each(|bundle| staging.keep(&network, (&bundle.id, bundle), 1, true));
     assert_eq!(sent_to_hub(&staging), share + 1, "once their ledgers are back, each is sent once");
 }
 
@@ -128,7 +129,7 @@ fn an_ordinary_bundle_does_not_wait_behind_heavy_ones_for_a_ledger_that_is_back(
     }
     let ordinary = bundle(&network, [hub, up], 0);
     staging.track(&network, &ordinary, 2000, Way::Send, None);
-    assert!(staging.outboxes.get_mut(&up).unwrap().lanes.take(2000).0.ids.contains(&ordinary.id));
+    assert!(staging.outboxes.get_mut(&up).unwrap().lanes.take(2000).1.contains(&ordinary));
 }
 
 #[test]
@@ -143,7 +144,7 @@ fn a_new_bundle_waits_behind_little_of_a_backlog_or_of_a_busy_senders_burst() {
 
     let lanes = &mut staging.outboxes.get_mut(&up).unwrap().lanes;
     lanes.advance(3000);
-    let calls = [(); 4].map(|()| lanes.take(3000).0.ids);
-    assert_eq!(calls[0][0], light.id);
+    let calls = [(); 4].map(|()| lanes.take(3000).1);
+    assert_eq!(calls[0][0], light);
     assert_eq!(calls.concat().len(), 1 + 5000 + 512, "the first 5,000 are a backlog by now");
 }

@@ -45,7 +45,12 @@ impl Leader for OldLeader {
         Err(Rule::Space)
     }
 
-    fn admit(&mut self, _: &mut Context<Self>, _: &CheckedBundle) -> Result<(), Refusal> {
+    fn admit(
+        &mut self,
+        _: &mut Context<Self>,
+        _: &CheckedBundle,
+        _: Option<(&sb_group::Sheet, usize)>,
+    ) -> Result<(), Refusal> {
         unreachable!("it has no room")
     }
 

@@ -1,12 +1,15 @@
 //! What the builder knows of one ledger's base, as far as the slot's bundles touch it.
 //!
-//! The slot adds parts, sends one question to each ledger for each batch, and asks how the parts that are known would run.
+//! The slot adds parts, sends one question to each ledger for each read, and asks how the parts that are known would run.
 //! Most ledgers show the values of keys, on which the builder runs the parts. The others give [`Verdicts`].
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hashbrown::HashMap;
-use sb_execution::{Chained, Effects, Footprint, PartKeys, Reading, Rules, Scratch, Verdict};
+use sb_execution::{
+    Chained, Effects, Footprint, Key, PartKeys, Plan, Plans, Reading, Rules, Scratch, Verdict,
+};
 use sb_group::{Request, Response};
 use sb_protocol::{Base, Bundle, CheckedBundle, Failure, Name, Reason};
 
@@ -41,7 +44,7 @@ pub(crate) struct Asking<'a> {
     pub(crate) order: &'a CheckOrder,
 }
 
-/// It lasts from batch to batch, with the holds and the credits of all that has been linked.
+/// It has the holds and the credits of all that its round has linked.
 pub(crate) struct LedgerCopy {
     pub(crate) ledger: Name,
     rules: Arc<dyn Rules>,
@@ -53,6 +56,8 @@ pub(crate) struct LedgerCopy {
     base: Option<Base>,
     /// The values of its first answer, which have none of this link's holds.
     first: Option<Reading>,
+    /// The cells that parts have read which did not go as planned.
+    pub(crate) cells_to_guess: Vec<(Key, Bytes)>,
 }
 
 impl LedgerCopy {
@@ -66,15 +71,21 @@ impl LedgerCopy {
             contact: Contact::Idle,
             base: None,
             first: None,
+            cells_to_guess: Vec::new(),
         }
     }
 
     /// Adds the ledger's part of the `bundle` with this `turn`, to be asked about next time.
-    pub(crate) fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>) -> Part {
-        if self.gives_verdicts {
-            Part::Checked(self.verdicts.add(turn, bundle))
-        } else {
-            Part::Run(self.state.add(&*self.rules, &bundle.bundle, self.ledger))
+    pub(crate) fn add(
+        &mut self,
+        turn: u64,
+        bundle: &Arc<CheckedBundle>,
+        plan: Option<(&Plans, Plan)>,
+    ) -> Part {
+        match plan {
+            _ if self.gives_verdicts => Part::Checked(self.verdicts.add(turn, bundle)),
+            Some((plans, plan)) => Part::Run(self.state.add_planned(plans, plan)),
+            None => Part::Run(self.state.add(&*self.rules, &bundle.bundle, self.ledger)),
         }
     }
 
@@ -140,11 +151,6 @@ impl LedgerCopy {
         self.base.is_some() && self.contact != Contact::Ended
     }
 
-    /// Whether its verdicts on some parts are yet to come.
-    pub(crate) fn is_checking(&self) -> bool {
-        self.gives_verdicts && matches!(self.contact, Contact::Asked(1..))
-    }
-
     /// Whether the part can be run.
     pub(crate) fn knows(&self, part: Part) -> bool {
         self.is_live()
@@ -152,6 +158,11 @@ impl LedgerCopy {
                 Part::Run(keys) => self.state.has_read(keys),
                 Part::Checked(part) => self.verdicts.has_tried(part),
             }
+    }
+
+    /// Whether its dry run shows that a part which it [knows](Self::knows) succeeds, with all that has been held as open.
+    pub(crate) fn goes_as_planned(&self, part: Part) -> bool {
+        matches!(part, Part::Run(keys) if self.state.goes_as_planned(keys))
     }
 
     /// Runs the part of `bundle` with all that has been held as open.
@@ -175,10 +186,15 @@ impl LedgerCopy {
         }
     }
 
-    pub(crate) fn hold(&mut self, part: Part, effects: &Effects) {
-        match part {
-            Part::Run(keys) => self.state.hold(keys, effects),
-            Part::Checked(part) => self.verdicts.link(part),
+    /// Counts a part as open, with these `effects` or else as planned.
+    pub(crate) fn hold(&mut self, part: Part, effects: Option<&Effects>) {
+        match (part, effects) {
+            (Part::Run(keys), None) => self.state.hold_planned(keys),
+            (Part::Run(keys), Some(effects)) => {
+                self.cells_to_guess.extend(self.state.cells_to_guess(keys, effects));
+                self.state.hold(keys, effects);
+            }
+            (Part::Checked(part), _) => self.verdicts.link(part),
         }
     }
 
@@ -189,7 +205,7 @@ impl LedgerCopy {
         }
     }
 
-    /// How a part of the first batch fails on what the ledger has shown, if the link's credits cannot save it either.
+    /// How a part of the first read fails on what the ledger has shown, if the link's credits cannot save it either.
     pub(crate) fn failure_alone(&self, bundle: &Bundle, part: Part) -> Option<Failure> {
         let Part::Run(keys) = part else { return None };
         if self.run_chained(bundle, part).is_some() {
@@ -222,7 +238,7 @@ impl LedgerCopy {
         );
         let waiting =
             Vec::from_iter(waiting.into_iter().map(|it| (it, footprint.add(rules, &it.bundle, ledger))));
-        // Those that wait are old, and so of the first batch. A later batch's keys are none of theirs.
+        // Those that wait are old, and so of the first read. A later read's keys are none of theirs.
         let views = self.state.views().enumerate();
         let base: HashMap<_, _> =
             views.map(|(at, (key, view))| (key, first.views.get(at).unwrap_or(view))).collect();

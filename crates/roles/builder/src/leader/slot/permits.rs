@@ -14,10 +14,6 @@ pub(super) struct Leave<'a, 'b> {
 }
 
 impl Permits for Leave<'_, '_> {
-    fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
-        self.staging.warm(ids);
-    }
-
     fn may_link(&self, id: &BundleId) -> bool {
         !id.is_expired_at(self.start_ms) && self.staging.is_staged(id, self.now_ms)
     }

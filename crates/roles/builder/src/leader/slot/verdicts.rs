@@ -12,9 +12,6 @@ use sb_protocol::{Address, Bundle, BundleId, CheckedBundle, Failure, Name, Reaso
 
 use crate::FailedPart;
 
-/// A question repeats so many of the parts that depended, and two more for each *yes* that has not been linked. The
-/// losers of a sale would only depend again.
-const MIN_ASKED_AGAIN: usize = 64;
 /// So many of those that were tried in vain in earlier slots keep their places, so that what they wait for goes to them.
 const KEEP_THEIR_PLACES: usize = 128;
 
@@ -63,18 +60,12 @@ pub(crate) struct Verdicts {
     /// The parts for the next question, and those of the one that is out.
     to_ask: BTreeSet<u32>,
     asked: Vec<u32>,
-    /// How many have a *yes*, and are not linked.
-    unused: usize,
-    /// How many of the next question's have depended.
-    asked_again: usize,
-    /// Those that the last answer has failed, each with its bundle's turn.
-    failed: Vec<(u64, BundleId)>,
 }
 
 impl Verdicts {
     pub(crate) fn new(ledger: Name) -> Self {
-        let (entries, to_ask, asked, failed) = Default::default();
-        Self { ledger, entries, to_ask, asked, unused: 0, asked_again: 0, failed }
+        let (entries, to_ask, asked) = Default::default();
+        Self { ledger, entries, to_ask, asked }
     }
 
     pub(crate) fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>) -> u32 {
@@ -93,14 +84,6 @@ impl Verdicts {
 
     pub(crate) fn has_parts(&self) -> bool {
         !self.entries.is_empty()
-    }
-
-    /// Has a part that depended go into the next question, if that has room. What stood in its way may not have been linked.
-    pub(crate) fn ask_again(&mut self, part: u32) {
-        let has_room = self.asked.is_empty() && self.asked_again < MIN_ASKED_AGAIN + 2 * self.unused;
-        if has_room && matches!(self.entries[part as usize].verdict, PartVerdict::Depends { .. }) {
-            self.asked_again += usize::from(self.to_ask.insert(part));
-        }
     }
 
     pub(crate) fn has_question(&self) -> bool {
@@ -124,7 +107,7 @@ impl Verdicts {
             }
         }
         line.sort_unstable();
-        (self.asked, self.asked_again) = (line.into_iter().map(|(_, part)| part).collect(), 0);
+        self.asked = line.into_iter().map(|(_, part)| part).collect();
         self.asked.iter().map(|&part| self.entries[part as usize].bundle.id).collect()
     }
 
@@ -143,21 +126,10 @@ impl Verdicts {
                     self.to_ask.insert(part);
                     continue;
                 }
-                Some(Verdict::Yes(_)) => self.unused += 1,
-                Some(Verdict::No(_)) => self.failed.push((entry.turn, entry.bundle.id)),
-                Some(Verdict::Depends(_)) => {}
+                Some(_) => {}
             }
             (entry.verdict, entry.was_run) = (verdict, true);
         }
-    }
-
-    /// The parts that the last answer has failed, of the bundles before this turn.
-    pub(crate) fn take_failed(&mut self, before_turn: u64) -> Vec<(Name, BundleId)> {
-        self.failed
-            .drain(..)
-            .filter(|&(turn, _)| turn < before_turn)
-            .map(|(_, id)| (self.ledger, id))
-            .collect()
     }
 
     pub(crate) fn has_tried(&self, part: u32) -> bool {
@@ -175,7 +147,6 @@ impl Verdicts {
     }
 
     pub(crate) fn link(&mut self, part: u32) {
-        self.unused -= usize::from(self.is_accepted(part));
         self.entries[part as usize].is_linked = true;
     }
 

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use sb_group::{Request, Window, WindowSize};
-use sb_protocol::{BundleId, CheckedBundle, Load};
+use sb_protocol::{CheckedBundle, Load};
 
 /// A ledger checks what it is sent in order, so it gets only this much of a backlog at a time.
 const BACKLOG_WINDOW: WindowSize = WindowSize { queue_ms: 100, least: 1024 };
@@ -20,8 +20,13 @@ pub(super) enum Lane {
     Backlog,
 }
 
-/// A bundle, with the uptime from which it is part of the backlog.
-type Queued = (u64, Arc<CheckedBundle>);
+pub(super) struct Queued {
+    /// The uptime from which it is part of the backlog.
+    pub(super) old_from_ms: u64,
+    pub(super) ticket: u64,
+    pub(super) weight: usize,
+    pub(super) bundle: Arc<CheckedBundle>,
+}
 
 #[derive(Default)]
 pub(super) struct Lanes {
@@ -35,7 +40,7 @@ pub(super) struct Lanes {
 
 /// What one call to stage has carried.
 pub(crate) struct Shipment {
-    pub(super) ids: Vec<BundleId>,
+    pub(super) tickets: Vec<u64>,
     weight: usize,
     backlog_weight: usize,
     sent_ms: u64,
@@ -47,14 +52,14 @@ impl Lanes {
         self.load
     }
 
-    pub(super) fn push(&mut self, lane: Lane, old_from_ms: u64, bundle: Arc<CheckedBundle>) {
-        self.load.insert(bundle.weight());
-        self.lanes[lane as usize].push_back((old_from_ms, bundle));
+    pub(super) fn push(&mut self, lane: Lane, queued: Queued) {
+        self.load.insert(queued.weight);
+        self.lanes[lane as usize].push_back(queued);
     }
 
-    pub(super) fn retain(&mut self, is_wanted: impl Fn(&BundleId) -> bool) {
-        self.lanes.iter_mut().for_each(|lane| lane.retain(|(_, bundle)| is_wanted(&bundle.id)));
-        self.load = self.lanes.iter().flatten().map(|(_, it)| it.weight()).collect();
+    pub(super) fn retain(&mut self, is_wanted: impl Fn(u64) -> bool) {
+        self.lanes.iter_mut().for_each(|lane| lane.retain(|it| is_wanted(it.ticket)));
+        self.load = self.lanes.iter().flatten().map(|it| it.weight).collect();
     }
 
     /// Moves what has grown old to the backlog.
@@ -62,7 +67,7 @@ impl Lanes {
         self.backlog_window.advance(now_ms);
         let [light, bulk, _, backlog] = &mut self.lanes;
         for lane in [light, bulk] {
-            backlog.extend(std::iter::from_fn(|| lane.pop_front_if(|&mut (from_ms, _)| from_ms <= now_ms)));
+            backlog.extend(std::iter::from_fn(|| lane.pop_front_if(|it| it.old_from_ms <= now_ms)));
         }
     }
 
@@ -79,7 +84,7 @@ impl Lanes {
 
     /// As many as one call takes, which may be none.
     pub(super) fn take(&mut self, now_ms: u64) -> (Shipment, Vec<Arc<CheckedBundle>>) {
-        let (mut taken, mut weight, mut bundles) = ([0; 4], 0, Vec::new());
+        let (mut taken, mut weight, mut shipped) = ([0; 4], 0, (Vec::new(), Vec::new()));
         let backlog = Lane::Backlog as usize;
         loop {
             let may_give = |&lane: &usize| {
@@ -87,19 +92,19 @@ impl Lanes {
                     && (lane != backlog || self.backlog_window.has_room(BACKLOG_WINDOW))
             };
             let Some(lane) = (0..taken.len()).filter(may_give).min_by_key(|&lane| taken[lane]) else { break };
-            let more = self.lanes[lane][0].1.weight();
+            let more = self.lanes[lane][0].weight;
             if weight + more > Request::MAX_BATCH_WEIGHT {
                 break;
             }
-            bundles.extend(self.lanes[lane].pop_front().map(|(_, bundle)| bundle));
+            shipped.extend(self.lanes[lane].pop_front().map(|it| (it.ticket, it.bundle)));
             self.load.remove(more);
             self.backlog_window.add(if lane == backlog { more } else { 0 });
             (taken[lane], weight) = (taken[lane] + more, weight + more);
         }
         let had_no_queue = self.in_flight + weight <= 2 * BACKLOG_WINDOW.least;
         self.in_flight += weight;
-        let ids = bundles.iter().map(|bundle| bundle.id).collect();
-        (Shipment { ids, weight, backlog_weight: taken[backlog], sent_ms: now_ms, had_no_queue }, bundles)
+        let (tickets, bundles) = shipped;
+        (Shipment { tickets, weight, backlog_weight: taken[backlog], sent_ms: now_ms, had_no_queue }, bundles)
     }
 
     pub(super) fn answered(&mut self, shipment: &Shipment, now_ms: u64) {

@@ -73,7 +73,7 @@ impl Staging {
         if self.credited.is_none() && self.outboxes.values().any(Outbox::is_screened) {
             self.credited = Some(queue.free_from(0).flat_map(|(_, it)| credited(&it.bundle)).collect());
         }
-        if self.needs_excuse(bundle) && !self.tracked.contains_key(id) {
+        if self.needs_excuse(bundle) && self.tracked.turn(id).is_none() {
             if self.cannot_excuse(bundle) {
                 return false;
             }

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hint::black_box,
     mem,
     sync::Arc,
 };
@@ -14,9 +15,12 @@ use sb_protocol::{BundleId, CheckedBundle, Load, Name};
 
 use super::super::{
     deferrals::{Account, credited},
-    draft::{Draft, LeftOut, Limits, warm_from},
+    draft::{Draft, LeftOut, Limits},
 };
-use crate::leader::{Context, staging::Staging};
+use crate::{
+    leader::{Context, staging::Staging},
+    state::InLine,
+};
 
 /// A bundle that ledgers have put off so often in one slot rests until the next. The first times may be chance.
 const MAX_PUT_OFF: u8 = 3;
@@ -50,10 +54,11 @@ struct Queue {
 pub(super) struct Line {
     /// The first turn that has not been looked at.
     next_turn: u64,
-    /// Those for the next draft.
-    ready: Bundles,
-    /// Those that were on their way to a ledger when a round was due.
-    unstaged: Queue,
+    /// The turns of those for the next draft.
+    ready: BTreeSet<u64>,
+    /// Those that were on their way to a ledger when a round was due, and their weight.
+    unstaged: BTreeSet<u64>,
+    unstaged_weight: usize,
     /// None is empty.
     queues: BTreeMap<Until, Queue>,
     parked: HashMap<BundleId, (Until, u64)>,
@@ -68,7 +73,7 @@ pub(super) struct Line {
 impl Line {
     /// Whether it has nothing to try again.
     pub(super) fn is_empty(&self) -> bool {
-        self.ready.is_empty() && self.unstaged.bundles.is_empty() && self.parked.is_empty()
+        self.ready.is_empty() && self.unstaged.is_empty() && self.parked.is_empty()
     }
 
     /// The first turn that it has not looked at.
@@ -95,8 +100,8 @@ impl Line {
     }
 
     /// Those that the present round lacks only because they are on their way to a ledger.
-    pub(super) fn unstaged(&self) -> impl Iterator<Item = &Arc<CheckedBundle>> {
-        self.unstaged.bundles.values()
+    pub(super) fn unstaged<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Arc<CheckedBundle>> {
+        self.unstaged.iter().filter_map(|&turn| Some(cx.core().in_line_at(turn)?.bundle))
     }
 
     /// Releases what has waited for a cut, and returns its weight.
@@ -119,18 +124,21 @@ impl Line {
 
     /// Has the next draft begin with those that were not staged, and take its share of each queue.
     pub(super) fn renew(&mut self) {
-        self.ready.extend(mem::take(&mut self.unstaged).bundles);
+        if self.ready.len() < self.unstaged.len() {
+            mem::swap(&mut self.ready, &mut self.unstaged);
+        }
+        self.ready.extend(mem::take(&mut self.unstaged));
+        self.unstaged_weight = 0;
         self.released.clear();
     }
 
     /// Has a bundle that is in no draft go into the next one, if it is pending.
     pub(super) fn retry(&mut self, cx: &Context, id: &BundleId) {
-        let seen = cx.core().turn(id).filter(|&turn| turn < self.next_turn);
-        if let Some((turn, bundle)) = seen.zip(cx.core().bundle(id))
+        if let Some(turn) = cx.core().turn(id).filter(|&turn| turn < self.next_turn)
             && !self.parked.contains_key(id)
-            && !self.unstaged.bundles.contains_key(&turn)
+            && !self.unstaged.contains(&turn)
         {
-            self.ready.insert(turn, bundle.clone());
+            self.ready.insert(turn);
         }
     }
 
@@ -151,8 +159,8 @@ impl Line {
         self.ready.extend(parked);
     }
 
-    /// Takes out the bundle `id`, if it is parked.
-    pub(super) fn forget(&mut self, id: &BundleId) -> Option<(u64, Arc<CheckedBundle>)> {
+    /// Takes out the bundle `id` and returns its turn, if it is parked.
+    pub(super) fn forget(&mut self, id: &BundleId) -> Option<u64> {
         let (until, turn) = Some(&mut self.parked).filter(|it| !it.is_empty())?.remove(id)?;
         let queue = self.queues.get_mut(&until).expect("it was parked there");
         let bundle = queue.bundles.remove(&turn).expect("it was parked there");
@@ -169,7 +177,7 @@ impl Line {
                 count.remove();
             }
         }
-        Some((turn, bundle))
+        Some(turn)
     }
 
     /// Has the first of those that wait `until` go into the next draft, about `most` weight. Returns their weight.
@@ -197,7 +205,7 @@ impl Line {
         };
         let shares = Vec::from_iter(self.queues.keys().filter_map(share));
         // While ledgers are behind with staging, more would only be looked at in vain.
-        if !shares.is_empty() && self.ready.len() + self.unstaged.load.total() < limits.cap {
+        if !shares.is_empty() && self.ready.len() + self.unstaged_weight < limits.cap {
             for (until, most) in shares {
                 self.released.insert(until);
                 self.release(until, most);
@@ -216,26 +224,25 @@ impl Line {
         most: usize,
     ) -> bool {
         self.release_shares(limits);
-        let mut weight_seen = 0;
-        while let Some((turn, bundle)) = self.ready.pop_first() {
-            let is_pending = cx.core().turn(&bundle.id) == Some(turn);
-            if weight_seen >= most
-                || is_pending && !self.look_at(cx, limits, staging, (draft, is_due), (turn, &bundle))
-            {
-                self.ready.insert(turn, bundle);
-                return weight_seen < most;
+        let (core, mut weight_seen, mut count) = (cx.core(), 0, 0);
+        while let Some(&turn) = self.ready.first() {
+            if let Some(it) = core.in_line_at(turn) {
+                warm(&mut count, self.ready.iter().filter_map(|&turn| core.in_line_at(turn)));
+                if weight_seen >= most || !self.look_at(cx, limits, staging, (draft, is_due), it) {
+                    return weight_seen < most;
+                }
+                weight_seen += it.weight;
             }
-            weight_seen += bundle.weight();
+            self.ready.pop_first();
         }
-        for (count, (turn, bundle)) in cx.core().free_from(self.next_turn).enumerate() {
-            if count % CheckedBundle::WARM_BATCH == 0 {
-                warm_from(cx, staging, turn);
-            }
-            if weight_seen >= most || !self.look_at(cx, limits, staging, (draft, is_due), (turn, bundle)) {
+        let mut rest = core.in_line_from(self.next_turn);
+        while let Some(it) = rest.next() {
+            warm(&mut count, rest.clone());
+            if weight_seen >= most || !self.look_at(cx, limits, staging, (draft, is_due), it) {
                 return weight_seen < most;
             }
-            weight_seen += bundle.weight();
-            self.next_turn = turn + 1;
+            weight_seen += it.weight;
+            self.next_turn = it.turn + 1;
         }
         true
     }
@@ -247,18 +254,18 @@ impl Line {
         limits: &Limits,
         staging: &mut Staging,
         (draft, is_due): (&mut Draft, bool),
-        (turn, bundle): (u64, &Arc<CheckedBundle>),
+        it @ InLine { turn, id, weight, bundle }: InLine,
     ) -> bool {
-        if let Some(&(MAX_PUT_OFF.., ledger)) = self.put_off.get(&bundle.id) {
+        if let Some(&(MAX_PUT_OFF.., ledger)) = self.put_off.get(id) {
             self.park(Until::Cut(ledger), turn, bundle);
             return true;
         }
-        match draft.take(cx, limits, staging, turn, bundle) {
+        match draft.take(cx, limits, staging, it) {
             Ok(()) => {}
             Err(LeftOut::OnItsWay) if !is_due => return false,
             Err(LeftOut::OnItsWay) => {
-                self.unstaged.bundles.insert(turn, bundle.clone());
-                self.unstaged.load.insert(bundle.weight());
+                self.unstaged.insert(turn);
+                self.unstaged_weight += weight;
             }
             Err(LeftOut::Full) => self.park(Until::Room, turn, bundle),
             Err(LeftOut::FullOn(ledger)) => self.park(Until::RoomOn(ledger), turn, bundle),
@@ -268,5 +275,13 @@ impl Line {
             }
         }
         true
+    }
+}
+
+/// Counts a look at a bundle, and now and then makes it quicker to draft the `next`. That is not done before the first,
+/// at which most turns stop.
+fn warm<'a>(count: &mut usize, next: impl Iterator<Item = InLine<'a>>) {
+    if mem::replace(count, *count + 1) % CheckedBundle::WARM_BATCH == 1 {
+        black_box(next.take(CheckedBundle::WARM_BATCH).fold(0, |sum, it| sum ^ Arc::strong_count(it.bundle)));
     }
 }

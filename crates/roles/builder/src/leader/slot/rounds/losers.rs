@@ -89,7 +89,7 @@ impl Slot {
             None => !matches!(stop, Stop::Fails(_)),
         };
         let delayed = simulation.rest(draft).filter(is_delayed).map(|(it, _)| &it.bundle);
-        let delayed = delayed.chain(line.unstaged()).take_while(|_| !short.is_empty());
+        let delayed = delayed.chain(line.unstaged(world.cx)).take_while(|_| !short.is_empty());
         let credits: HashSet<_> = delayed.flat_map(|it| credited(&it.bundle)).collect();
         self.deferrals.grant(round.slot, &short, |it| credits.contains(it) || line.awaits_credit(it));
         if world.cx.network.builders.len() > 1 {

@@ -11,7 +11,7 @@ use super::{
         Slot, World,
         copy::Asking,
         draft::Draft,
-        simulation::{Linked, Portion, Simulation},
+        simulation::{Linked, Simulation},
     },
     MAX_REFUSALS, Round, Rounds, Stage,
     patience::Question,
@@ -151,10 +151,9 @@ impl Slot {
     }
 
     fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) {
-        let (mut simulation, Round { slot, draft, whole, .. }) = (Simulation::default(), &mut round);
+        let Round { slot, draft, whole, .. } = &mut round;
         let leave = self.leave(world, *slot);
-        simulation.begin_pass(draft, draft.bundles.len(), &leave);
-        let Linked { plain, chained } = simulation.run_batch(draft, Portion::All, &leave);
+        let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, &leave);
         let has_linked = plain.len() + chained.len() > 0;
         if has_linked {
             chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
@@ -166,7 +165,8 @@ impl Slot {
             // A look for the last round's last tries must not meet this round's holds.
             self.cancel_looks(world.ledgers);
         }
-        for lane in draft.lanes.iter().filter(|lane| lane.is_used) {
+        for lane in draft.lanes.iter_mut().filter(|lane| lane.is_used) {
+            world.cx.settings.known_cells.note(lane.copy.ledger, mem::take(&mut lane.copy.cells_to_guess));
             rounds.shares.entry(lane.copy.ledger).or_default().weight += lane.load.total();
         }
         self.end_checks(world, draft, u64::MAX, rounds.line.next_turn());

@@ -17,6 +17,9 @@ use crate::{
     link::whole_number,
 };
 
+/// A worker frees the draft of a round with so many bundles.
+const MIN_DISCARDED_BUNDLES: usize = 256;
+
 /// How far the wait for votes has come.
 #[derive(Clone, Copy)]
 enum Wait {
@@ -290,6 +293,10 @@ impl Slot {
         cx.host.reach(Point::AfterDecide);
         if round.is_review {
             self.end_last_tries(world, number, &round.draft);
+        }
+        // It has the last references to the bundles that have ended.
+        if round.draft.bundles.len() >= MIN_DISCARDED_BUNDLES {
+            world.cx.discard(round.draft);
         }
     }
 }
