@@ -133,6 +133,12 @@ export type Refusal =
         format: number
       }
     }
+  | {
+      ledger_closed: {
+        step: number
+        ledger: Name
+      }
+    }
 /**
  * A numbered seat.
  */
@@ -221,6 +227,13 @@ export type Decision = 'open' | 'committed' | 'void'
  * A group's Ed25519 key.
  */
 export type PublicKey = `0x${string}`
+/**
+ * How far a ledger has come in leaving.
+ *
+ * This interface was referenced by `Departures`'s JSON-Schema definition
+ * via the `patternProperty` "^[a-z0-9._-]{0,23}$".
+ */
+export type Departure = 'closed' | 'left'
 
 export interface Methods {
   /**
@@ -1661,6 +1674,10 @@ export interface NetworkInfo {
    */
   keyChanges?: KeyChanges
   /**
+   * Present once a ledger is closed or has left.
+   */
+  departures?: Departures
+  /**
    * The EIP-712 `domain` and `types`. The primary type is `Bundle`, or `Cancel`.
    */
   typedData: {
@@ -1817,6 +1834,12 @@ export interface Reach {
    * The last entry of that generation.
    */
   index: number
+}
+/**
+ * The ledgers that are closed or have left.
+ */
+export interface Departures {
+  [k: string]: Departure
 }
 /**
  * The network as one gateway sees it. It is for people to look at, and promises nothing.

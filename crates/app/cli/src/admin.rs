@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sb_node::admin::{Admin, AdminError, Operation};
-use sb_node::deploy::{self, Deployment, EvmLedger, Host, Role, Sites};
+use sb_node::deploy::{self, Deployment, EvmLedger, Host, Parting, Role, Sites};
 use sb_node::{EvmOpening, NetworkFile, OperatorFolder};
 use sb_protocol::{Address, Name, NodeId, action::kind};
 
@@ -106,6 +106,8 @@ enum Change {
         /// Its name.
         name: Name,
     },
+    /// Take a ledger out of the network for good, with no bundle split. Receipts that have been fetched still verify.
+    Leave(Leave),
     /// Add a builder group. It takes its share once every builder group has committed that.
     AddBuilderGroup {
         /// Its name.
@@ -167,6 +169,30 @@ struct Key {
     /// For `authority`, hosts that are down. They come back only with a new copy of their folders.
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     without: Vec<Name>,
+}
+
+#[derive(clap::Args)]
+struct Leave {
+    /// The ledger.
+    ledger: Name,
+    /// Stop once it takes no new transaction, so that receipts and blocks can still be fetched. Repeat the command without this to go on.
+    #[arg(long)]
+    only_close: bool,
+    // Gain: the network stops waiting for a ledger that is gone for good. Off because that ledger may not have applied its
+    // parts of the last bundles. Turn it on if it can be neither started nor overridden. Journal: journal/a-ledger-leaves.md.
+    /// Do not wait for the ledger itself. It may then lack its parts of the last bundles that were applied.
+    #[arg(long, conflicts_with = "only_close")]
+    even_if_down: bool,
+}
+
+impl Leave {
+    fn parting(&self) -> Parting {
+        match self {
+            Self { only_close: true, .. } => Parting::Later,
+            Self { even_if_down: true, .. } => Parting::Unasked,
+            _ => Parting::OnceSettled,
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -313,6 +339,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
             deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
         }
         Change::WithdrawLedger { name } => deployment.withdraw(name, Role::Ledger).map(|()| Vec::new())?,
+        Change::Leave(leave) => deployment.close_ledger(leave.ledger, leave.parting())?,
         Change::WithdrawBuilderGroup { name } => {
             deployment.withdraw(name, Role::Builder).map(|()| Vec::new())?
         }

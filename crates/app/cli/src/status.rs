@@ -77,6 +77,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     let sites = Sites::of(&operator, &file)?;
     let only_announced = Deployment::only_announced_keys(&operator)?;
+    let only_closed = Deployment::only_closed_ledgers(&operator)?;
     let troubles: Vec<String> = statuses
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
@@ -84,6 +85,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .chain(file.network.ledgers.iter().filter_map(|ledger| different_policies(ledger.name, &statuses)))
         .chain(unfinished(&file))
         .chain(unretired_keys(&file, &only_announced))
+        .chain(file.network.departures.under_way().filter(|it| !only_closed.contains(it)).map(|ledger| {
+            format!("{ledger} is closed, and has yet to leave: run `superbuilder admin finish`, unless the command still runs")
+        }))
         .chain(sites.troubles())
         .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
         .collect();
@@ -97,6 +101,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
             say!(
                 "{group} has announced a new key, and uses it once you run `superbuilder admin change-key {group}`"
             )?;
+        }
+        for ledger in only_closed {
+            say!("{ledger} is closed, and leaves once you run `superbuilder admin leave {ledger}`")?;
         }
         say!("{}\n{}\n", signatures(&statuses), versions(&statuses, &file))?;
         print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from))?;
@@ -192,7 +199,9 @@ fn unfinished(file: &NetworkFile) -> Option<String> {
 
 fn unretired_keys(file: &NetworkFile, only_announced: &BTreeSet<Name>) -> impl Iterator<Item = String> {
     let groups = file.network.key_changes.under_way().map(|(group, _)| group);
-    let groups = groups.filter(|group| !only_announced.contains(group)).map(|group| group.to_string());
+    let groups = groups
+        .filter(|&group| !only_announced.contains(&group) && !file.network.departures.has_left(group))
+        .map(|group| group.to_string());
     groups.chain(file.charters.under_way().map(|_| "the authority".into())).map(|whose| {
         format!("the old key of {whose} is still good: run `superbuilder admin finish`, unless the command still runs")
     })

@@ -37,12 +37,12 @@ impl<'a> Snapshot<'a> {
     /// `database` must be in a transaction.
     pub(crate) fn new(database: &'a Connection, opening: &'a Opening, is_outdated: bool) -> Result<Self> {
         let (mut kinds, mut heights) = (BTreeMap::new(), BTreeMap::new());
-        let times_ms: Vec<u64> = rows(database, "SELECT * FROM ledgers", [], |row| {
+        let times_ms: Vec<Option<u64>> = rows(database, "SELECT * FROM ledgers", [], |row| {
             kinds.insert(name(row, "ledger")?, name(row, "kind")?);
             heights.insert(name(row, "ledger")?, row.get("height")?);
-            Ok(row.get("sealed_at_ms")?)
+            Ok((!opening.has_left(name(row, "ledger")?)).then_some(row.get("sealed_at_ms")?))
         })?;
-        let as_of = AsOf { time_ms: times_ms.into_iter().min().unwrap_or(0), heights };
+        let as_of = AsOf { time_ms: times_ms.into_iter().flatten().min().unwrap_or(0), heights };
         Ok(Self { database, opening, kinds, is_outdated, as_of })
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
-use sb_protocol::{Block, BundleId, CheckedBundle, Name, SignedHeader};
+use sb_protocol::{Block, BundleId, CheckedBundle, Departures, Name, SignedHeader};
 
 /// The bundles with a part in `block`, in the order in which they ran.
 pub(crate) fn parts(block: &Block) -> impl Iterator<Item = &Arc<CheckedBundle>> {
@@ -17,6 +17,8 @@ pub(crate) struct Waiting {
     chains: BTreeMap<Name, VecDeque<Block>>,
     /// Bundles whose other parts are not waited for, since an alarm has been raised.
     pub(crate) split: HashSet<BundleId>,
+    /// Nor is any part on a ledger that has left.
+    pub(crate) departures: Departures,
 }
 
 /// Bundles of one waiting block, whose parts on another ledger have not been read.
@@ -122,7 +124,11 @@ impl Waiting {
             let header = &block.seal.header;
             let (mut counts, mut unread) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
             for part in linked(block) {
-                for &other in part.ledgers().iter().filter(|&&other| other != header.ledger) {
+                for &other in part
+                    .ledgers()
+                    .iter()
+                    .filter(|&&other| other != header.ledger && !self.departures.has_left(other))
+                {
                     let place = places.get(&(part.id, other));
                     let count = counts.entry(other).or_default();
                     *count = place.map_or(usize::MAX, |index| index + 1).max(*count);

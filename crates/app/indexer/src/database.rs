@@ -72,7 +72,7 @@ fn make_tables(database: &Connection, network: &Network) -> Result<()> {
 /// Of the ledgers without a stored block, lists just those of `network`. A restore may have lost the others.
 pub(crate) fn list_ledgers(database: &Connection, network: &Network) -> Result<()> {
     execute(database, "DELETE FROM ledgers WHERE height = 0", [])?;
-    network.ledgers.iter().try_for_each(|ledger| tip(database, ledger).map(drop))
+    network.serving_ledgers().try_for_each(|ledger| tip(database, ledger).map(drop))
 }
 
 pub(crate) fn execute(database: &Connection, sql: &str, parameters: impl Params) -> Result<()> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use sb_client::{ApiError, api};
-use sb_protocol::{Block, Name, Network};
+use sb_protocol::{Block, Departure, Name, Network};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -158,6 +158,10 @@ pub(crate) async fn follow_network(shared: Arc<Shared>, events: Sender<Event>) {
         let network = shared.files.network()?;
         served.iter().chain([&network]).for_each(|it| shared.note_retention(it));
         let lacks_keys = served.as_ref().is_ok_and(|it| !network.key_changes.extends(&it.key_changes));
+        let departed = served.iter().flat_map(|it| &it.departures.0);
+        let left = departed
+            .filter(|&(&ledger, &step)| step == Departure::Left && !network.departures.has_left(ledger));
+        let left = left.map(|(&ledger, _)| ledger).next();
         let unknown =
             served.into_iter().flat_map(|it| it.ledgers).find(|ledger| network.ledger(ledger.name).is_none());
         let _ = events.send(Event::Network(network));
@@ -165,6 +169,9 @@ pub(crate) async fn follow_network(shared: Arc<Shared>, events: Sender<Event>) {
             !lacks_keys,
             "it lacks a change of keys that the gateways have: copy the operator's again"
         );
+        if let Some(ledger) = left {
+            anyhow::bail!("it does not say that {ledger} has left: copy the operator's again");
+        }
         unknown.map_or(Ok(()), |ledger| {
             Err(anyhow!("it lacks {}, which the index leaves out so far", ledger.name))
         })

@@ -10,7 +10,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use hashbrown::{HashMap, HashSet};
 use sb_execution::{Key, Rulebook};
-use sb_protocol::{Address, Genesis, Name, wire};
+use sb_protocol::{Address, Departures, Genesis, Name, Network, wire};
 
 use crate::NetworkFiles;
 use crate::holdings::Owned;
@@ -23,6 +23,7 @@ pub(crate) struct Opening {
     pub(crate) files: Arc<dyn NetworkFiles>,
     /// By name and kind, since a reader's snapshot may be from before a restore.
     ledgers: Mutex<HashMap<(Name, Name), Arc<Values>>>,
+    departures: Mutex<Departures>,
 }
 
 struct Values {
@@ -46,7 +47,7 @@ impl Opening {
         let accounts =
             (sampled.len() + genesis.merchants.len()) as u64 + genesis.other_account_count().min(1);
         let sample = Genesis { users: sampled, accounts_per_ledger: accounts, ..genesis.clone() };
-        Self { genesis, users, sample, files, ledgers: Mutex::default() }
+        Self { genesis, users, sample, files, ledgers: Mutex::default(), departures: Mutex::default() }
     }
 
     /// That of a ledger of a built-in `kind`.
@@ -65,9 +66,15 @@ impl Opening {
         Ok(LedgerOpening { opening: self, ledger, kind, values: ledgers[&(ledger, kind)].clone() })
     }
 
-    /// After a restore, a ledger's name may be given to another.
-    pub(crate) fn forget(&self) {
+    /// Goes by `network` from now on. After a restore, a ledger's name may be given to another.
+    pub(crate) fn adopt(&self, network: &Network) {
         self.ledgers.lock().unwrap_or_else(PoisonError::into_inner).clear();
+        self.departures.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&network.departures);
+    }
+
+    /// Whether `ledger` has left the network, so that the index gets no more of its blocks.
+    pub(crate) fn has_left(&self, ledger: Name) -> bool {
+        self.departures.lock().unwrap_or_else(PoisonError::into_inner).has_left(ledger)
     }
 }
 

@@ -130,7 +130,7 @@ pub(crate) async fn way_back(
         return Ok(Some(mark));
     }
     let may_be_pruned = shared.retention_s().is_some() || !marks(database)?.is_empty();
-    for ledger in network.ledgers.iter().map(|it| it.name) {
+    for ledger in network.serving_ledgers().map(|it| it.name) {
         match shared.client.call(api::GetEncodedBlock { ledger, height: 1 }).await {
             Ok(_) | Err(ApiError::NotFound) => {}
             Err(ApiError::Pruned) => bail!(
@@ -157,7 +157,7 @@ async fn find(
         network.ledger(ledger).is_none_or(|it| it.kind != kind)
             || ledger == replaced.ledger && height >= replaced.height
             // If a ledger cannot tell now, its follower raises another alarm once it can.
-            || match client.call(api::GetHeader { ledger, height }).await {
+            || !network.departures.has_left(ledger) && match client.call(api::GetHeader { ledger, height }).await {
                 Ok(header) => header.hash != hash,
                 Err(ApiError::NotFound) => client.call(api::GetHead { ledger }).await.is_ok_and(|it| it.height < height),
                 Err(error) => error.may_be_stale(),

@@ -67,7 +67,9 @@ pub(crate) fn review(database: &Connection, opening: &Opening, added: u64) -> Re
     let Some(first) = first_unreviewed(database)? else { return Ok(()) };
     // The network's file may be old, and lack a ledger that the index has.
     let sql = "SELECT ledger FROM ledgers WHERE kind = ?";
-    let sellers = rows(database, sql, [kind::TICKETING.as_str()], |row| name(row, "ledger"))?;
+    let mut sellers = rows(database, sql, [kind::TICKETING.as_str()], |row| name(row, "ledger"))?;
+    // It may lack the last events of one that has left.
+    sellers.retain(|&ledger| !opening.has_left(ledger));
     let organizer_of = |step: &Step| -> Result<Address> {
         let opening = opening.of(step.ledger, kind::TICKETING)?;
         let event = replay::stored(database, &opening, step.ledger, &Ticketing::event(step.asset))?;

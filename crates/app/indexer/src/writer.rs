@@ -99,8 +99,11 @@ impl Writer<'_> {
                     }
                     Event::Outdated => bail!("a block has changed since it was read, so it is read again"),
                     Event::Network(network) if !self.is_kept_in(&network) => return Ok(()),
-                    // The followers hold the keys that they began with.
-                    Event::Network(network) if network.key_changes != self.network.key_changes => {
+                    // The followers hold the keys that they began with, and that of a ledger which has left must end.
+                    Event::Network(network)
+                        if network.key_changes != self.network.key_changes
+                            || network.departures != self.network.departures =>
+                    {
                         return Ok(());
                     }
                     Event::Network(network) => {
@@ -185,10 +188,11 @@ impl Writer<'_> {
     /// Returns the tip of a ledger whose kind has changed.
     fn adopt_network(&mut self) -> Result<Option<Tip>> {
         let network = &*self.network.clone();
-        self.shared.opening.forget();
-        self.shared
-            .troubles()
-            .retain(|&it, _| [ITSELF, NETWORK_FILE].contains(&it) || network.ledger(it).is_some());
+        self.shared.opening.adopt(network);
+        self.waiting.departures.clone_from(&network.departures);
+        self.shared.troubles().retain(|&it, _| {
+            [ITSELF, NETWORK_FILE].contains(&it) || network.serving_ledgers().any(|ledger| ledger.name == it)
+        });
         let database = self.connection.transaction()?;
         database::list_ledgers(&database, network)?;
         database.commit()?;
@@ -208,7 +212,7 @@ impl Writer<'_> {
     }
 
     fn follow_new_ledgers(&mut self) -> Result<()> {
-        for ledger in &self.network.ledgers {
+        for ledger in self.network.serving_ledgers() {
             if self.chains.contains_key(&ledger.name) {
                 continue;
             }

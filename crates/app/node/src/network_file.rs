@@ -459,6 +459,9 @@ impl NetworkFile {
             let keys = ("keys", &self.network.key_changes, &self.charters);
             meaning.extend(serde_json::to_vec(&keys).expect("its keys are strings"));
         }
+        if !self.network.departures.is_empty() {
+            meaning.extend(wire::encode(&("departures", &self.network.departures)));
+        }
         if self.restored {
             meaning.extend(wire::encode(&"restored"));
         }
@@ -529,12 +532,14 @@ impl NetworkFile {
             return Err(format!("`founding`: {} is not the last ledger", early.name));
         }
         let mut names = BTreeSet::from([NodeId::GATEWAYS]);
-        for group in network.groups() {
+        for group in network.all_groups() {
             if !names.insert(group) {
                 return Err(format!("`name`: {group} is taken"));
             }
-            if network.members(group).is_none_or(<[u16]>::is_empty) {
-                return Err(format!("`members` of {group} is empty"));
+            match (network.members(group).is_none_or(<[u16]>::is_empty), network.departures.has_left(group)) {
+                (true, false) => return Err(format!("`members` of {group} is empty")),
+                (false, true) => return Err(format!("{group} has left, and can have no `members`")),
+                _ => {}
             }
         }
         if let Some(set) = self.archives.0.iter().find(|set| !names.insert(set.name)) {
@@ -542,6 +547,7 @@ impl NetworkFile {
         }
         self.check_archives()?;
         self.check_key_changes()?;
+        self.check_departures()?;
         for id in self.members() {
             Identity::Node(id).certified_name(network.name).map_err(|error| format!("`name`: {error}"))?;
             let endpoint = self.nodes.get(&id).ok_or(format!("`nodes.\"{id}\"` is missing"))?;
@@ -566,6 +572,17 @@ impl NetworkFile {
             Err(format!("`network.keyChanges`: those of {group} skip a step"))
         } else {
             Ok(())
+        }
+    }
+
+    fn check_departures(&self) -> Result<(), String> {
+        let departures = &self.network.departures;
+        if !departures.is_empty() && self.format_number() < since::DEPARTURES {
+            return Err("`network.departures` needs a later format".into());
+        }
+        match departures.0.keys().find(|&&name| self.founded_ledgers().iter().all(|it| it.name != name)) {
+            Some(name) => Err(format!("`network.departures`: there is no ledger {name} in service")),
+            None => Ok(()),
         }
     }
 
@@ -641,6 +658,8 @@ impl NetworkFile {
             Err("`format` never goes back".into())
         } else if !new.key_changes.extends(&old.key_changes) {
             Err("`network.keyChanges`: no step of a change of keys is ever taken back".into())
+        } else if !new.departures.extends(&old.departures) {
+            Err("`network.departures`: a ledger that is closed never opens again".into())
         } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
             Err("`network.ledgers` only ever grows at its end".into())
         } else if self.founded_ledgers().iter().any(|it| self.evm.get(&it.name) != next.evm.get(&it.name)) {
@@ -670,6 +689,7 @@ impl NetworkFile {
         let set_in = |file: &Self| file.archives.serving(group).map(|set| set.name);
         // A group that was withdrawn may have left its name to another.
         self.network.group_id(group) == next.network.group_id(group)
+            && !next.network.departures.has_left(group)
             && set_in(self).is_some_and(|set| set_in(next) != Some(set))
     }
 }

@@ -177,6 +177,7 @@ async fn a_wait_outlasts_a_limit_and_finds_a_single_whose_ledger_has_changed_its
         builders: Vec::new(),
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     };
     let report = move |id| Report { id, status: if id == landed { APPLIED.status } else { Status::Never } };
     for (is_over_limit, is_down) in [(false, false), (true, false), (false, true)] {

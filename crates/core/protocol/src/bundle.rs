@@ -225,6 +225,7 @@ impl Bundle {
     /// that, so nobody else may refuse a bundle by them.
     pub fn check_new(&self, network: &Network, format: u16) -> Result<(), Refusal> {
         self.check_format(network, format)?;
+        network.departures.check(self)?;
         let has_empty_name = |step: &Step| step.accepts.iter().any(|name| name.is_empty());
         match (1..).zip(&self.steps).find(|(_, step)| has_empty_name(step)) {
             Some((step, _)) if format >= since::NO_EMPTY_ACCEPTS => {

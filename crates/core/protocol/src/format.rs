@@ -66,6 +66,8 @@ pub mod since {
     pub const KEY_CHANGES: u16 = 11;
     /// A log holds bundles in sheets, which workers have encoded and compressed.
     pub const SHEETS: u16 = 11;
+    /// A ledger can leave.
+    pub const DEPARTURES: u16 = 11;
     /// A network file can set `round_ms`, which splits each slot's link into rounds.
     pub const ROUNDS: u16 = 11;
     /// Blocks are shelved in the [`packed`](crate::packed) form, and statuses without what their neighbours share.

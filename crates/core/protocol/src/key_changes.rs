@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use schemars::JsonSchema;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::{LinkAt, Name, PublicKey};
 
@@ -182,27 +182,5 @@ impl KeyChanges {
                 && changes.iter().all(|it| it.is_used || !it.is_done())
         };
         self.0.iter().find(|(_, changes)| !is_in_order(changes)).map(|(&group, _)| group)
-    }
-}
-
-/// The binary form of a network is the same in every format, and has no room for key changes. Whoever stores or sends that
-/// form keeps them beside it.
-pub(crate) mod only_in_text {
-    use super::{Deserialize, Deserializer, KeyChanges, Serialize, Serializer};
-
-    pub(crate) fn serialize<S: Serializer>(changes: &KeyChanges, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            changes.serialize(serializer)
-        } else {
-            serializer.serialize_unit()
-        }
-    }
-
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<KeyChanges, D::Error> {
-        if deserializer.is_human_readable() {
-            KeyChanges::deserialize(deserializer)
-        } else {
-            <()>::deserialize(deserializer).map(|()| KeyChanges::default())
-        }
     }
 }

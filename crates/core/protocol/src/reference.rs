@@ -44,11 +44,15 @@ impl Reference {
     pub fn keeper(&self, network: &Network) -> Result<Name, BadReference> {
         keeper(self.0.as_bytes(), network)
     }
+
+    /// The ledger that keeps those which name none.
+    pub fn usual_keeper(network: &Network) -> Option<Name> {
+        network.ledgers.iter().find(|it| kind::ALL.contains(&it.kind)).map(|it| it.name)
+    }
 }
 
 fn keeper(text: &[u8], network: &Network) -> Result<Name, BadReference> {
-    let first = || network.ledgers.iter().find(|it| kind::ALL.contains(&it.kind)).map(|it| it.name);
-    named_keeper(text)?.or_else(first).ok_or(BadReference::NoKeeper)
+    named_keeper(text)?.or_else(|| Reference::usual_keeper(network)).ok_or(BadReference::NoKeeper)
 }
 
 fn named_keeper(text: &[u8]) -> Result<Option<Name>, BadReference> {

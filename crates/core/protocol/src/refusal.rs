@@ -40,6 +40,8 @@ pub enum Refusal {
     Overloaded { retry_after_ms: u64 },
     #[error("step {step} needs format {format}, and the operator has yet to switch the network to that")]
     NotSwitched { step: u8, format: u16 },
+    #[error("step {step} is on {ledger}, which is leaving the network or has left it")]
+    LedgerClosed { step: u8, ledger: Name },
 }
 
 impl Refusal {
@@ -60,16 +62,23 @@ impl Refusal {
             Self::Denied => 1012,
             Self::Overloaded { .. } => 1013,
             Self::NotSwitched { .. } => 1014,
+            Self::LedgerClosed { .. } => 1015,
         }
     }
 
     /// Whether every node would have refused the same bytes at any other time too. If not, an earlier
     /// attempt whose answer was lost may have been saved. A node cannot know that it has missed a new ledger or format.
     pub fn is_timeless(&self) -> bool {
-        use Refusal::{Denied, Expired, LivesTooLong, NotSwitched, Overloaded, UnknownLedger};
+        use Refusal::{Denied, Expired, LedgerClosed, LivesTooLong, NotSwitched, Overloaded, UnknownLedger};
         !matches!(
             self,
-            UnknownLedger { .. } | Expired | LivesTooLong | Denied | Overloaded { .. } | NotSwitched { .. }
+            UnknownLedger { .. }
+                | Expired
+                | LivesTooLong
+                | Denied
+                | Overloaded { .. }
+                | NotSwitched { .. }
+                | LedgerClosed { .. }
         )
     }
 }

@@ -165,7 +165,7 @@ impl Gateway {
 
     /// Takes a newer description of the network.
     pub fn set_network(&mut self, network: Arc<Network>) {
-        for name in network.groups() {
+        for name in network.all_groups() {
             let intake = || Intake::new(network.ledger(name).is_some());
             self.groups.add(name, || Group::new(&self.seed, intake(), self.advanced_ms));
         }

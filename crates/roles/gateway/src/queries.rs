@@ -53,11 +53,16 @@ impl Gateway {
             Ok(Plan::Compute(work)) => self.work.push((call, work)),
             Ok(Plan::ForWait(report)) => self.take_status_for_wait(call, report),
             Ok(Plan::Ask(questions, sequel)) => {
-                let heard = questions.iter().map(|_| Err(ApiError::Unavailable)).collect();
+                // The history of a ledger that has left has gone with it.
+                let has_left = |name| self.config.network.departures.has_left(name);
+                let silence = |name| if has_left(name) { ApiError::Pruned } else { ApiError::Unavailable };
+                let heard = questions.iter().map(|&(name, _)| Err(silence(name))).collect();
                 let postponable = questions.iter().map(|(_, request)| Postponable::of(request)).collect();
-                let query = Query { call, origin, heard, postponable, missing: questions.len(), sequel };
+                let asked =
+                    Vec::from_iter(questions.into_iter().enumerate().filter(|(_, it)| !has_left(it.0)));
+                let query = Query { call, origin, heard, postponable, missing: asked.len(), sequel };
                 self.queries_made += 1;
-                for (index, (name, request)) in questions.into_iter().enumerate() {
+                for (index, (name, request)) in asked {
                     self.queue(host, origin, (name, request, Place { query: self.queries_made, index }));
                 }
                 self.resume(host, self.queries_made, query);

@@ -97,7 +97,7 @@ impl Gateway {
         GatewayStatus {
             unserved: self.unserved(host).collect(),
             behind: revisions.find(|&(_, revision)| revision > self.config.network.revision),
-            groups: self.groups.names().len(),
+            groups: self.config.network.groups().count(),
             leaderless: groups.filter(|&name| self.serving_leader(host, name).is_none()).collect(),
             counts: self.counts,
             slow: self.slowness.counts(&self.config.network),

@@ -182,6 +182,7 @@ impl World {
             builders: GROUPS.map(builder).into(),
             gateways: vec![0],
             key_changes: Default::default(),
+            departures: Default::default(),
         });
         let genesis = Genesis {
             issuer: ISSUER,

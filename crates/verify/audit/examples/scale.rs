@@ -83,6 +83,7 @@ fn setting() -> Setting {
         builders: vec![BuilderInfo { name: BUILDER, key: key().public(), members: vec![], from_expiry_s: 0 }],
         gateways: vec![],
         key_changes: Default::default(),
+        departures: Default::default(),
     };
     let address = |number| Address(*Hasher::new("scale").number(number).finish().0.first_chunk().unwrap());
     let genesis = Genesis {

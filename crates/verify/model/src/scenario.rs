@@ -191,6 +191,7 @@ impl Scenario {
             builders: BUILDERS.map(builder).into(),
             gateways: Vec::new(),
             key_changes: Default::default(),
+            departures: Default::default(),
         };
         Self {
             network,

@@ -327,7 +327,7 @@ impl Faults {
                 Ailment::Skew { ms: dice.mostly_small(MAX_SKEW_MS) as i64 * dice.pick(&[-1, 1]) }
             }
             FaultKind::Veto => {
-                nodes = world.members(dice.pick(&world.network.ledgers).name);
+                nodes = world.members(dice.pick(&Vec::from_iter(world.network.serving_ledgers())).name);
                 Ailment::Veto { percent: dice.within(10..=100) as u8 }
             }
         };

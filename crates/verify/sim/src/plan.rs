@@ -13,7 +13,7 @@ use sb_protocol::{
         ANYONE,
         kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
-    format::Format,
+    format::{Format, since},
     wire,
 };
 
@@ -368,6 +368,12 @@ impl Plan {
             if self.liar.is_none() && Dice::new(self.seed, "keys").percent(10) {
                 self.changes.insert(0, Change::ChangeKey);
             }
+            // It comes last, and no disaster follows, since a restore cannot take back a ledger that has left.
+            let may_leave = self.liar.is_none() && !self.has_disaster && self.network.ledgers.len() > 2;
+            if may_leave && self.format >= since::DEPARTURES && Dice::new(self.seed, "departures").percent(10)
+            {
+                self.changes.push(Change::Leave);
+            }
         }
         let retention_s = focus.retention_s.or(self.network.retention_s);
         let retention_s = retention_s.or(self.changes.contains(&Change::RaiseRetention).then_some(4));
@@ -550,6 +556,7 @@ fn draw_network(dice: &mut Dice) -> Network {
         builders: (0..builders).map(|number| builder_info(number, members(), 0)).collect(),
         gateways: (0..gateways).collect(),
         key_changes: Default::default(),
+        departures: Default::default(),
     }
 }
 

@@ -70,6 +70,7 @@ impl Story {
             builders: vec![Self::builder(0, 0)],
             gateways: vec![0, 1],
             key_changes: Default::default(),
+            departures: Default::default(),
         }
     }
 

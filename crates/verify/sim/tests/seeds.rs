@@ -242,6 +242,12 @@ fn keys_change_beside_faults_overrides_and_restores() {
 }
 
 #[test]
+fn a_ledger_leaves_beside_faults_and_the_rest_go_on_changing() {
+    let tally = pass(0..16, &focus_of("--changes add-ledger,leave,override,change-key".split(' ')));
+    assert_eq!(tally.changes[&Change::Leave], 16);
+}
+
+#[test]
 fn planned_changes_miss_no_slot() {
     let changes = vec![Change::RestartInTurn, Change::AddReplicas, Change::RestartInTurn, Change::AddLedger];
     pass(0..24, &Focus { faults: Some(Vec::new()), changes: Some(changes), ..Focus::default() });

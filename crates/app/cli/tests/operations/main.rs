@@ -8,6 +8,7 @@ mod balances;
 mod changes;
 mod charters;
 mod dead_archives;
+mod departures;
 mod drivers;
 mod evm;
 mod evm_audit;

@@ -81,6 +81,7 @@ impl Gateway {
             builders: vec![builder],
             gateways: vec![0],
             key_changes: Default::default(),
+            departures: Default::default(),
         };
         let mut chains = Chains {
             network,

@@ -32,7 +32,7 @@ impl Deployment {
         hosts: &[Name],
         notice_s: u32,
     ) -> Result<Vec<NodeId>> {
-        ensure!(self.role(name).is_err(), "there is a group {name} already");
+        self.check_name_is_free(name)?;
         ensure!(self.file.announcement.is_none(), "another builder group is being added: finish that first");
         if let Some(id) = self.silent.iter().find(|id| Some(id.group) != self.file.new_ledger()) {
             bail!("every node must be up to learn of a new builder group, and {id} does not answer");

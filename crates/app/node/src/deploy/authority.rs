@@ -49,7 +49,7 @@ impl Deployment {
     /// Gives the ledger `name`, which is about to be added, the issuer that the running ledgers have now, or the `chosen`
     /// one, and returns it. A creator gets no grant if any of them has revoked it, or is down and so may have.
     pub async fn inherit_authority(&mut self, name: Name, chosen: Option<Address>) -> Result<Address> {
-        ensure!(self.role(name).is_err(), "there is a group {name} already");
+        self.check_name_is_free(name)?;
         let genesis = self.genesis_at_hand()?;
         let Rights { issuers, mut revoked, unheard } = self.present_rights(&genesis).await?;
         let is_partial = !unheard.is_empty();
@@ -151,7 +151,7 @@ impl Deployment {
     /// For the issuer, one that is down is passed over: a key that is still the issuer of all the others has not been retired.
     async fn present_rights(&self, genesis: &Genesis) -> Result<Rights> {
         let (admin, mut rights) = (self.admin()?, Rights::default());
-        let ledgers = self.file.network.ledgers.iter().map(|ledger| ledger.name);
+        let ledgers = self.file.network.serving_ledgers().map(|ledger| ledger.name);
         let (own, stock): (Vec<_>, Vec<_>) =
             ledgers.filter(|it| !self.file.founding.contains(it)).partition(|&it| self.has_own_genesis(it));
         let asked = if stock.is_empty() { own } else { stock };

@@ -140,7 +140,7 @@ impl Deployment {
     /// A ledger that has lost its disks gets back from the gateways what the archives lack, and asks none that is revoked.
     fn check_gateway_spared(&self, old: NodeId) -> Result<()> {
         let has_notes = |it: &NodeStatus| it.role.gauges.get("notes_bytes").is_some_and(|&bytes| bytes > 0.0);
-        let ledgers = self.file.network.ledgers.iter().map(|ledger| ledger.name);
+        let ledgers = self.file.network.serving_ledgers().map(|ledger| ledger.name);
         let answer = self.answers.iter().find(|it| it.id == old);
         // An override that was tried on a dead machine must not keep that from being replaced.
         let is_overridden =
@@ -261,7 +261,7 @@ impl Deployment {
     }
 
     fn place_ledger(&mut self, name: Name, kind: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
-        ensure!(self.role(name).is_err(), "there is a group {name} already");
+        self.check_name_is_free(name)?;
         if let Some(other) = self.file.new_ledger() {
             bail!(
                 "{other} is still being added: first run `admin finish`, or `admin withdraw-ledger {other}`"
@@ -323,18 +323,25 @@ impl Deployment {
         if self.file.new_builder() == Some(name) {
             self.file.announcement = None;
         }
-        self.file.group(name).into_iter().for_each(|id| self.retire(id));
+        self.disband(name);
         self.estate.leaving.retain(|id, _| id.group != name);
-        self.estate.overriding.remove(&name);
-        self.estate.sizes.remove(&name);
-        self.estate.only_announced.remove(&name);
         self.file.network.ledgers.retain(|ledger| ledger.name != name);
         self.file.network.builders.retain(|builder| builder.name != name);
-        self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));
         self.file.founding.remove(&name);
         self.file.evm.remove(&name);
         self.file.balances.remove(&name);
         self.file.authorities.remove(&name);
         self.file.network.key_changes.0.remove(&name);
+        self.file.network.departures.0.remove(&name);
+    }
+
+    /// Revokes all the replicas of the group `name`, and takes its log from the archives.
+    pub(super) fn disband(&mut self, name: Name) {
+        self.file.group(name).into_iter().for_each(|id| self.retire(id));
+        self.estate.overriding.remove(&name);
+        self.estate.sizes.remove(&name);
+        self.estate.only_announced.remove(&name);
+        self.estate.partings.remove(&name);
+        self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));
     }
 }

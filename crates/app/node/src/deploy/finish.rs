@@ -66,6 +66,9 @@ impl Deployment {
     /// A change that was to leave groups of these `sizes` must not be called done once they have shrunk.
     fn check_not_undone(&self, sizes: &BTreeMap<Name, usize>) -> Result<()> {
         for (&group, &size) in sizes {
+            if self.file.network.departures.has_left(group) {
+                continue;
+            }
             ensure!(self.role(group).is_ok(), "{group} has been withdrawn by another command");
             ensure!(
                 self.staying(group).len() >= size,
@@ -141,6 +144,10 @@ impl Deployment {
             true => charter_awaits.or(self.advance_key_changes(&admin, is_concerned).await?),
             false => None,
         };
+        let departure_awaits = match self.file.network.revision == revision {
+            true => self.advance_departures(&admin, is_concerned).await?,
+            false => None,
+        };
         if self.file.network.revision != revision {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
@@ -157,11 +164,17 @@ impl Deployment {
         let mut gateways = only.into_iter().flatten().filter(|id| id.is_gateway());
         let unkeyed =
             unkeyed.into_iter().find_map(|(id, awaited)| is_concerned(&id.group).then_some(awaited));
-        let mut awaited = unkeyed.or(key_awaits).or(gateways.find_map(|&id| self.to_start(id)));
+        let mut awaited =
+            unkeyed.or(departure_awaits).or(key_awaits).or(gateways.find_map(|&id| self.to_start(id)));
         for set in self.file.archives.0.iter().filter(|set| is_concerned(&set.name)) {
             awaited = awaited.or(self.fill_archives(&admin, set).await);
         }
-        for group in self.file.network.groups().filter(|&it| is_concerned(&it) && Some(it) != kept_out) {
+        for group in self
+            .file
+            .network
+            .groups()
+            .filter(|&it| is_concerned(&it) && Some(it) != kept_out && !self.is_evicted(it))
+        {
             awaited = awaited.or(self.change_members(&admin, group).await);
         }
         if let Some(new) = self.file.new_builder().filter(is_concerned) {
@@ -186,6 +199,7 @@ impl Deployment {
                 (self.staying(id.group), self.answers.iter().filter(|it| it.id.group == id.group));
             let may_serve = answers.clone().any(|it| it.role.ready) || leaders::can_elect(answers);
             if !self.file.is_replica(id)
+                || self.file.network.departures.has_left(id.group)
                 || may_serve && leaders::dismiss(&admin, &with_them, id, &staying, patience).await.is_ok()
             {
                 removed.push(id);

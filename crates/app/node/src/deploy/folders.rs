@@ -156,7 +156,7 @@ impl Deployment {
                 }
             }
         }
-        for &group in self.estate.numbers.keys().filter(|&&group| self.role(group).is_err()) {
+        for &group in self.estate.numbers.keys().filter(|&&group| self.file.role(group).is_none()) {
             self.operator.forget_group_key(group)?;
         }
         Ok(())

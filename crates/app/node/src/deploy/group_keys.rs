@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach, format::since};
 
-use super::{Deployment, ESTATE, Host, migrate};
+use super::{Deployment, Host};
+use crate::OperatorFolder;
 use crate::admin::{Admin, NodeStatus};
 use crate::operator::GROUP_KEY;
-use crate::{OperatorFolder, files};
 
 impl Deployment {
     /// Announces a new key for `group`, unless a change of its key is under way. Returns its replicas, for
@@ -55,9 +55,7 @@ impl Deployment {
 
     /// The groups of `operator` whose new keys are to stay only announced for now.
     pub fn only_announced_keys(operator: &OperatorFolder) -> Result<BTreeSet<Name>> {
-        let path = operator.path().join(ESTATE);
-        let estate = path.exists().then(|| migrate::estate(files::read_toml(&path)?, &path)).transpose()?;
-        Ok(estate.unwrap_or_default().only_announced)
+        Ok(Self::read_estate(operator)?.only_announced)
     }
 
     /// Refuses unless every group and every set of archives can learn of a new key now.
@@ -130,7 +128,7 @@ impl Deployment {
     ) -> Result<Option<String>> {
         let (changes, mut awaited) = (self.file.network.key_changes.clone(), None);
         for (group, change) in changes.under_way() {
-            if self.estate.only_announced.contains(&group) {
+            if self.estate.only_announced.contains(&group) || self.file.network.departures.has_left(group) {
                 continue;
             } else if let Some(lacking) = self.step_awaits(admin, group, change).await {
                 awaited = awaited.or(Some(lacking).filter(|_| is_concerned(&group)));

@@ -29,7 +29,8 @@ impl Milestones {
         let is_confirmed = new.announcement.is_none()
             && old.new_builder().is_some_and(|announced| new.network.builder(announced).is_some());
         // A group that is withdrawn leaves its name free.
-        self.changed.retain(|&group, _| new.role(group).is_some());
+        self.changed.retain(|&group, _| new.role(group).is_some() && !new.network.departures.has_left(group));
+        self.committed.retain(|&group, _| !new.network.departures.has_left(group));
         for group in new.groups().filter(|&group| group != NodeId::GATEWAYS) {
             let has_lost_one = old.group(group).iter().any(|id| !new.nodes.contains_key(id));
             let is_founded = old.founding.contains(&group) && !new.founding.contains(&group);

@@ -19,6 +19,7 @@ mod archives;
 mod authority;
 mod changes;
 mod charters;
+mod departures;
 mod description;
 mod edits;
 mod finish;
@@ -43,6 +44,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use archives::seed;
+pub use departures::Parting;
 pub use description::{Description, Host, HostSettings, OpenPort, Role};
 pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use milestones::Milestones;
@@ -121,6 +123,9 @@ struct Estate {
     /// The groups whose new keys stay only announced, until the operator says to go on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     only_announced: BTreeSet<Name>,
+    /// How each closed ledger is to leave.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    partings: BTreeMap<Name, Parting>,
 }
 
 /// A command does not write over an edit by hand that it has not read.
@@ -243,7 +248,7 @@ impl Deployment {
         let own = self.file.revision();
         (self.silent, self.answers) = Default::default();
         let mut asked = self.file.members();
-        asked.retain(|&id| !self.is_leaving(id) || self.is_chosen(id));
+        asked.retain(|&id| (!self.is_leaving(id) || self.is_chosen(id)) && !self.is_evicted(id.group));
         for (id, status) in self.admin()?.statuses(asked).await {
             let Ok(status) = status else {
                 self.silent.insert(id);
@@ -305,6 +310,13 @@ impl Deployment {
 
     fn first_builder(&self) -> Name {
         self.file.network.builders[0].name
+    }
+
+    /// For a command that only looks. A local network has an empty one.
+    fn read_estate(operator: &OperatorFolder) -> Result<Estate> {
+        let path = operator.path().join(ESTATE);
+        let estate = path.exists().then(|| migrate::estate(files::read_toml(&path)?, &path)).transpose()?;
+        Ok(estate.unwrap_or_default())
     }
 
     /// Waits until no other command has the folder, and reads it.
@@ -382,7 +394,15 @@ impl Deployment {
         self.hosts().iter().find(|host| host.address == endpoint.address)
     }
 
+    /// Refuses to give a new group the `name` of another.
+    fn check_name_is_free(&self, name: Name) -> Result<()> {
+        ensure!(!self.file.network.departures.has_left(name), "{name} has left, and keeps its name for good");
+        ensure!(self.file.role(name).is_none(), "there is a group {name} already");
+        Ok(())
+    }
+
     fn role(&self, group: Name) -> Result<Role> {
+        ensure!(!self.file.network.departures.has_left(group), "{group} has left the network");
         self.file.role(group).with_context(|| format!("there is no group {group}"))
     }
 

@@ -288,10 +288,18 @@ impl Deployment {
         for (id, address) in Vec::from_iter(moves) {
             self.file.nodes.entry(id).and_modify(|endpoint| endpoint.address.clone_from(address));
         }
-        let Estate { hosts, host, numbers, sizes, inheritance, only_announced, .. } =
+        let Estate { hosts, host, numbers, sizes, inheritance, only_announced, partings, .. } =
             std::mem::take(&mut self.estate);
-        self.estate =
-            Estate { hosts, host, numbers, sizes, inheritance, only_announced, ..Estate::default() };
+        self.estate = Estate {
+            hosts,
+            host,
+            numbers,
+            sizes,
+            inheritance,
+            only_announced,
+            partings,
+            ..Estate::default()
+        };
         self.estate.move_hosts(addresses)?;
         for id in homeless {
             if let Err(error) = self.grow(id.group, 1, &[]) {

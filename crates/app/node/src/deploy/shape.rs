@@ -227,6 +227,7 @@ impl Shape {
             builders: (0..self.builder_groups).map(builder).collect::<Result<_>>()?,
             gateways: (0..self.gateways).collect(),
             key_changes: Default::default(),
+            departures: Default::default(),
         })
     }
 }

@@ -171,6 +171,7 @@ fn describe(path: &Path, interface: IpAddr, delay_ms: u64) -> (OperatorFolder, N
         }],
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     };
     let (mut file, mut drawn) = (NetworkFile::new(network, &Genesis::default()), Vec::new());
     operator.switch_to_newest_format(&mut file).unwrap();

@@ -77,6 +77,7 @@ impl ApiError {
             Refusal::Denied,
             Refusal::Overloaded { retry_after_ms: 500 },
             Refusal::NotSwitched { step, format: 11 },
+            Refusal::LedgerClosed { step, ledger: sb_protocol::Name::new("parking-0") },
         ];
         let others = [
             Self::OutcomeUnknown,

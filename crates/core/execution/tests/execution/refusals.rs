@@ -30,6 +30,7 @@ fn check(step: Step) -> Result<(), Refusal> {
         builders: Vec::new(),
         gateways: Vec::new(),
         key_changes: Default::default(),
+        departures: Default::default(),
     };
     Rulebook::standard().check(&network, &bundle(&[pay(ALICE, SHOP, 1), step]))
 }

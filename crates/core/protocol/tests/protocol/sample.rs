@@ -46,6 +46,7 @@ pub(crate) fn network() -> Network {
         }],
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     }
 }
 

@@ -45,6 +45,7 @@ pub(crate) fn file(revision: u64, sets: Vec<ArchiveSet>) -> Configuration {
         builders: Vec::new(),
         gateways: Vec::new(),
         key_changes: Default::default(),
+        departures: Default::default(),
     };
     Configuration::with_archives(network.into(), ArchiveSets(sets))
 }

@@ -307,6 +307,7 @@ impl<L: Leader> Leadership<L> {
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
         // Rule 17: an expired single may have landed in a past that is lost. A builder group's answer waits out the doubt.
         let may_have_forgotten = cx.may_have_gone_back() && cx.saves_singles();
+        let closes_ledger = cx.network.departures.under_way().next().is_some();
         self.tell(cx, (call, None), ids, watch, move |statuses| {
             // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
             let unless_moved =
@@ -320,6 +321,10 @@ impl<L: Leader> Leadership<L> {
                     (id, Some(status @ (Status::Unknown | Status::Never | Status::Pruned))) => {
                         match limits.refusal(&id, status) {
                             Refusal::Expired if may_have_forgotten => Ok((id, Status::Unknown)),
+                            // It may have been checked just before its ledger was closed. Sent again, it is told so.
+                            crate::CLOCKS_DISAGREE if closes_ledger && !limits.has_passed(&id, status) => {
+                                Err(Rule::Delay.refusal())
+                            }
                             refusal => Err(refusal),
                         }
                     }

@@ -156,7 +156,7 @@ impl Rollback {
     ) -> impl Iterator<Item = Gauge> {
         let awaited = BTreeSet::from_iter(self.awaited(network, replica));
         let leads_builders = self.lead.is_some() && network.builder(replica.id().group).is_some();
-        let ledgers = network.ledgers.iter().filter(move |_| leads_builders);
+        let ledgers = network.serving_ledgers().filter(move |_| leads_builders);
         ledgers.map(move |it| Gauge {
             ledger: Some(it.name),
             ..Gauge::new(AWAITED_GAUGE, awaited.contains(&it.name).into())

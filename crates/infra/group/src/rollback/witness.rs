@@ -234,5 +234,5 @@ pub(crate) fn witnesses(network: &Network, group: Name) -> impl Iterator<Item = 
 pub(crate) fn witness_groups(network: &Network, group: Name) -> impl Iterator<Item = (Name, &[u16])> {
     let is_ledger = network.ledger(group).is_some();
     let builders = network.builders.iter().filter(move |_| is_ledger).map(|it| (it.name, &*it.members));
-    builders.chain(network.ledgers.iter().filter(move |_| !is_ledger).map(|it| (it.name, &*it.members)))
+    builders.chain(network.serving_ledgers().filter(move |_| !is_ledger).map(|it| (it.name, &*it.members)))
 }

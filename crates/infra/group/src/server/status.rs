@@ -1,7 +1,7 @@
 //! Gathers a node's state for its operator.
 
 use super::{Server, health};
-use crate::{Gauge, Leader, Pulse, ServerStatus};
+use crate::{Gauge, Leader, Pulse, RoleState, ServerStatus};
 
 /// The gauge that a new builder group's share must begin after: the latest expiry of any id that a group has answered for.
 pub const LATEST_EXPIRY_GAUGE: &str = "latest_expiry_s";
@@ -9,6 +9,8 @@ pub const LATEST_EXPIRY_GAUGE: &str = "latest_expiry_s";
 pub const UNTRUSTED_GAUGE: &str = "archives_untrusted_ms";
 /// A builder's leader's gauge, which is 1 for each ledger that it must hear before it trusts its restarted archives.
 pub const AWAITED_GAUGE: &str = "awaited_witness";
+/// A leader's gauge of [`RoleState::unfinished_on`], for each ledger that its log has closed. It never rises from 0.
+pub const UNFINISHED_GAUGE: &str = "unfinished";
 
 impl<L: Leader> Server<L> {
     /// The node's state.
@@ -48,6 +50,11 @@ impl<L: Leader> Server<L> {
             gauges.extend(
                 self.replica.archives_untrusted_ms().map(|it| Gauge::new(UNTRUSTED_GAUGE, it.into())),
             );
+            let closed = self.committed().into_iter().flat_map(|it| it.network.departures.under_way());
+            gauges.extend(closed.map(|it| Gauge {
+                ledger: Some(it),
+                ..Gauge::new(UNFINISHED_GAUGE, core.unfinished_on(it))
+            }));
             lead.role.gauges(core, &mut gauges);
             troubles.extend(lead.role.trouble(core));
         }

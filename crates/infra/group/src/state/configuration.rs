@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sb_protocol::format::{Format, since};
-use sb_protocol::{ArchiveSets, Charters, HistorySettings, KeyChanges, Network, sabotage::Bug};
+use sb_protocol::{ArchiveSets, Charters, Departures, HistorySettings, KeyChanges, Network, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
@@ -22,15 +22,15 @@ pub struct Configuration {
     pub file: Bytes,
 }
 
-/// The binary form of a network lacks its key changes, so those are read from the file.
+/// The binary form of a network lacks its key changes and departures, so those are read from the file.
 #[derive(Deserialize)]
 struct Encoded(Network, bool, Bytes);
 
 impl From<Encoded> for Configuration {
     fn from(Encoded(mut network, has_announcement, file): Encoded) -> Self {
         // A file that cannot be read has yet to fail its seal.
-        if let Ok(ArchivesInFile { network: Some(keys), .. }) = serde_json::from_slice(&file) {
-            network.key_changes = keys.key_changes;
+        if let Ok(ArchivesInFile { network: Some(rest), .. }) = serde_json::from_slice(&file) {
+            (network.key_changes, network.departures) = (rest.key_changes, rest.departures);
         }
         Self { network: Arc::new(network), has_announcement, file }
     }
@@ -48,7 +48,7 @@ struct ArchivesInFile {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     restored: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    network: Option<KeysInFile>,
+    network: Option<OnlyInText>,
     #[serde(default, skip_serializing_if = "Charters::is_empty")]
     charters: Charters,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -57,9 +57,11 @@ struct ArchivesInFile {
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct KeysInFile {
+struct OnlyInText {
     #[serde(default)]
     key_changes: KeyChanges,
+    #[serde(default, skip_serializing_if = "Departures::is_empty")]
+    departures: Departures,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,9 +72,10 @@ struct Numbered {
 impl Configuration {
     /// For a host that needs no addresses.
     pub fn with_archives(network: Arc<Network>, archives: ArchiveSets) -> Self {
-        let changes = Some(&network.key_changes).filter(|it| !it.is_empty());
-        let keys = changes.map(|it| KeysInFile { key_changes: it.clone() });
-        let file = serde_json::to_vec(&ArchivesInFile { archives, network: keys, ..Default::default() })
+        let Network { key_changes, departures, .. } = Network::clone(&network);
+        let rest = (!key_changes.is_empty() || !departures.is_empty())
+            .then_some(OnlyInText { key_changes, departures });
+        let file = serde_json::to_vec(&ArchivesInFile { archives, network: rest, ..Default::default() })
             .expect("its keys are strings")
             .into();
         Self { network, has_announcement: false, file }

@@ -99,6 +99,11 @@ pub trait RoleState: Sized + Send + 'static {
     /// Learns that a revision has added `ledger` to the network.
     fn add_ledger(&mut self, _ledger: Name) {}
 
+    /// How much it has yet to finish on another group's closed `ledger`: pending bundles, and a link that has not ended.
+    fn unfinished_on(&self, _ledger: Name) -> u64 {
+        0
+    }
+
     /// Takes [`Tidy::changes`], which only a log of format 8 sets.
     fn confirm(&mut self, _changes: u64) {}
 
@@ -526,7 +531,7 @@ struct Saved {
     unsigned: Vec<BundleId>,
 }
 
-/// Saves the rows that are new and have not expired. The first so many are `verified` again.
+/// Saves the rows that are new, have not expired and name no closed ledger. The first so many are `verified` again.
 fn save(
     core: &mut impl RoleState,
     change: &mut Change,
@@ -545,7 +550,9 @@ fn save(
                 core.warm(next);
             }
             let id = &bundle.id;
-            let may_be_saved = !unsigned.contains_key(&place) && !id.is_expired_at(change.time_ms);
+            // The leader may have checked it before the entry that has closed a ledger.
+            let is_open = change.network().departures.check(&bundle.bundle).is_ok();
+            let may_be_saved = is_open && !unsigned.contains_key(&place) && !id.is_expired_at(change.time_ms);
             if may_be_saved && change.is_new(id) && core.pending(id).is_none() {
                 saved.push(*id);
                 if change.sheets.is_empty() {

@@ -25,12 +25,15 @@ pub(crate) struct ExpiryLimits {
 }
 
 impl ExpiryLimits {
+    /// The group's time may have passed the expiry, and then gone back.
+    pub(crate) fn has_passed(self, id: &BundleId, status: Status) -> bool {
+        id.is_expired_at(self.time_ms) || matches!(status, Status::Never | Status::Pruned)
+    }
+
     pub(crate) fn refusal(self, id: &BundleId, status: Status) -> Refusal {
-        // The group's time may have passed the expiry, and then gone back.
-        let has_passed = id.is_expired_at(self.time_ms) || matches!(status, Status::Never | Status::Pruned);
         if u64::from(id.expiry_s()) > self.latest_expiry_s {
             Refusal::LivesTooLong
-        } else if has_passed && id.is_expired_at(self.undenied_ms) {
+        } else if self.has_passed(id, status) && id.is_expired_at(self.undenied_ms) {
             Refusal::Expired
         } else {
             CLOCKS_DISAGREE

@@ -50,6 +50,7 @@ fn file() -> Configuration {
         builders: Vec::new(),
         gateways: Vec::new(),
         key_changes: Default::default(),
+        departures: Default::default(),
     };
     Configuration::with_archives(Arc::new(network), ArchiveSets(vec![set()]))
 }

@@ -19,6 +19,7 @@ fn network() -> Network {
         builders: vec![builder; 5000],
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     }
 }
 

@@ -57,6 +57,7 @@ impl Chain {
             builders: vec![builder],
             gateways: vec![0],
             key_changes: Default::default(),
+            departures: Default::default(),
         });
         let (engine, genesis) =
             (kind(genesis_file(), Workers::default()), Box::new(|| Ok(Genesis::default())));

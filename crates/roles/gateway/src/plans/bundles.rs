@@ -9,7 +9,7 @@ use sb_protocol::{
     sabotage::Bug,
 };
 
-use super::{Heard, MISFIT, Plan, known_home, known_ledger, reply};
+use super::{Heard, MISFIT, Plan, known_home, reply};
 
 pub(super) fn status(network: &Network, id: BundleId) -> Plan {
     reports(network, vec![id], |mut items| reply(Reply::GetStatus(items.pop().expect("one id").0?)))
@@ -106,9 +106,7 @@ pub(super) fn receipt(network: &Arc<Network>, id: BundleId) -> Result<Plan, ApiE
             _ => return Err(MISFIT),
         };
         let (ledgers, commit) = *proof;
-        ledgers
-            .iter()
-            .try_for_each(|&ledger| known_ledger(&network, ledger).map(drop).map_err(|_| MISFIT))?;
+        ledgers.iter().try_for_each(|&ledger| network.ledger(ledger).map(drop).ok_or(MISFIT))?;
         Ok(part_proofs(id, &ledgers, Some(commit)))
     }))
 }

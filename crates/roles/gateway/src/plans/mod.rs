@@ -96,6 +96,9 @@ fn reply(reply: Reply) -> Result<Plan, ApiError> {
 }
 
 pub(crate) fn known_ledger(network: &Network, name: Name) -> Result<&LedgerInfo, ApiError> {
+    if network.departures.has_left(name) {
+        return Err(ApiError::InvalidRequest(format!("{name} has left the network")));
+    }
     network
         .ledger(name)
         .ok_or_else(|| ApiError::InvalidRequest(format!("this gateway knows no ledger {name:?}")))

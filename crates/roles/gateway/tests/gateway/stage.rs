@@ -51,6 +51,7 @@ pub(crate) fn network(builder_groups: usize) -> Network {
         builders: (0..builder_groups).map(builder).collect(),
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     }
 }
 

@@ -43,6 +43,7 @@ pub(crate) fn network(gateways: u16) -> Arc<Network> {
         builders: vec![BuilderInfo { name, key: key_of(name).public(), members: vec![0], from_expiry_s: 0 }],
         gateways: (0..gateways).collect(),
         key_changes: Default::default(),
+        departures: Default::default(),
     })
 }
 

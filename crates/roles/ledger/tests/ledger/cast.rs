@@ -52,6 +52,7 @@ pub(crate) fn network() -> Network {
         builders: [BUILDER.group, RIVAL.group].map(builder).into(),
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     }
 }
 

@@ -126,6 +126,7 @@ fn setting() -> Setting {
         }],
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     };
     let organizer = Who::Shop.address();
     let event =

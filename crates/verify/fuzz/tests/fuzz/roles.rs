@@ -59,6 +59,7 @@ pub(crate) fn network(replicas: u16) -> Network {
         }],
         gateways: vec![0],
         key_changes: Default::default(),
+        departures: Default::default(),
     }
 }
 

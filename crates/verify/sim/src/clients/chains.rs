@@ -64,6 +64,7 @@ impl Clients {
     ) {
         let fetch = self.chains.get_mut(&ledger).expect("it is followed");
         match answer {
+            Err(_) if world.network.departures.has_left(ledger) => return,
             _ if call.asked_ms < fetch.rewound_ms => {
                 return self.put_off(world.now_ms, Errand::Fetch(ledger));
             }

@@ -233,6 +233,9 @@ impl Clients {
 
     fn note(&mut self, world: &World, &OpenCall { gateway, asked_ms, .. }: &OpenCall, seen: Seen) {
         tracing::debug!("{} ms: asked at {asked_ms} ms, gateway {gateway} shows {seen:?}", world.now_ms);
+        if matches!(&seen, Seen::State(ledger, ..) if world.spent_ledgers.contains(ledger)) {
+            return;
+        }
         let denial = match seen {
             Seen::Status(id, Status::Unknown | Status::Never | Status::Pending(_))
             | Seen::Attempt(id, Answer::Refused(Refusal::Expired)) => {

@@ -87,8 +87,11 @@ impl Clients {
 
     /// Sends a bundle that nothing but a fault can keep from landing.
     pub(crate) fn send_fresh_bundle(&mut self, world: &mut World) -> BundleId {
-        let signed =
-            self.probes.sure_to_land(&world.network, &world.network.ledgers, EPOCH_MS + world.now_ms);
+        let signed = self.probes.sure_to_land(
+            &world.network,
+            &open_ledgers(world, &world.network),
+            EPOCH_MS + world.now_ms,
+        );
         self.send(world, signed, None)
     }
 
@@ -104,7 +107,7 @@ impl Clients {
             return;
         }
         let (network, dice) = (known_network(world), &mut self.probes.dice);
-        let mut ledgers = network.ledgers.clone();
+        let mut ledgers = open_ledgers(world, network);
         ledgers.sort_by_cached_key(|_| dice.roll());
         ledgers.truncate(dice.pick(&[2, 2, 3]));
         let signed = self.probes.uncontended(network, &ledgers, EPOCH_MS + world.now_ms);
@@ -261,6 +264,7 @@ impl Clients {
                     self.go_on(world, call, (id, Errand::Wait(id)), 0);
                 }
             }
+            Err(ApiError::Pruned) if has_lost_its_home(world, &id) => {}
             Err(error) if is_in_doubt(world, &id, &error) => {
                 self.go_on(world, call, (id, Errand::Send { id, notify: false }), RETRY_MS);
             }
@@ -354,6 +358,16 @@ fn is_left_alone_since(world: &World, id: NodeId, since_ms: u64) -> bool {
 fn may_lack(world: &World, call: &OpenCall, ledger: Name) -> bool {
     let is_early = |&added_ms: &u64| call.asked_ms <= added_ms || call.known.ledger(ledger).is_none();
     world.ledgers_added_ms.get(&ledger).is_some_and(is_early)
+}
+
+/// Those of `known` that the operator has not closed.
+fn open_ledgers(world: &World, known: &Network) -> Vec<LedgerInfo> {
+    known.ledgers.iter().filter(|it| !world.network.departures.is_closed(it.name)).cloned().collect()
+}
+
+/// Whether `id` is a single on a ledger that has left, so that nobody can tell its outcome any more.
+fn has_lost_its_home(world: &World, id: &BundleId) -> bool {
+    world.network.home(id).is_some_and(|home| world.network.departures.has_left(home))
 }
 
 /// Clients learn of a new ledger from a gateway, and then use any. That may be one that has missed it.

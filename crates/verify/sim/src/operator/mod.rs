@@ -9,7 +9,7 @@ mod restores;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use sb_protocol::{
-    Name, NodeId,
+    Departure, Name, NodeId,
     action::kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     sabotage::Bug,
 };
@@ -26,7 +26,7 @@ use crate::{
     dice::Dice,
     faults::{Faults, MAX_SKEW_MS, is_whole},
     plan::{builder_info, draw_round_ms, ledger_info},
-    world::{Conditions, EPOCH_MS, World},
+    world::{Conditions, EPOCH_MS, World, departures::Idle},
 };
 
 /// The first replicas of a group that is added.
@@ -64,6 +64,8 @@ pub enum Change {
     SetRounds,
     /// A group announces a new key, begins to sign with it, and retires the old one.
     ChangeKey,
+    /// A ledger is closed, and leaves the network.
+    Leave,
 }
 
 /// One step of a change. It is tried again and again until it is done.
@@ -90,6 +92,8 @@ enum Task {
     Restart(NodeId),
     /// Makes the next step of a change of this group's key, once that is due.
     StepKey(Name),
+    /// Has this closed ledger leave, once its last blocks are finalized and the clients have them for the check.
+    SeeOff(Name),
     End(Change),
 }
 
@@ -98,6 +102,9 @@ pub(crate) struct Operator {
     archived: Archived,
     /// A group of which a disaster may have damaged the only copy of some history.
     pub(crate) damaged: Option<Name>,
+    /// How far the clients have fetched the chain of the ledger that is leaving.
+    pub(crate) fetched_height: u64,
+    idle: Option<Idle>,
     tasks: VecDeque<Task>,
     overriding: Option<Override>,
     backup: Backup,
@@ -120,6 +127,8 @@ impl Operator {
             archived: Archived::default(),
             tasks,
             damaged: None,
+            fetched_height: 0,
+            idle: None,
             overriding: None,
             backup: Backup::default(),
             uninformed: BTreeSet::new(),
@@ -171,6 +180,13 @@ impl Operator {
             Task::StepKey(group) => {
                 self.spread(world) && world.next_key_step(group).map(|step| world.revise(step)).is_some()
             }
+            Task::SeeOff(ledger) => {
+                let last = self.spread(world).then(|| world.last_height_of(ledger, &mut self.idle)).flatten();
+                world
+                    .spent_ledgers
+                    .extend(self.idle.map(|_| ledger).filter(|it| !world.spent_ledgers.contains(it)));
+                last.filter(|&last| self.fetched_height >= last).map(|_| world.see_off(ledger)).is_some()
+            }
             Task::End(change) => {
                 world.changing.clear();
                 world.ledgers_added_ms.values_mut().for_each(|added_ms| *added_ms = now_ms.min(*added_ms));
@@ -193,7 +209,12 @@ impl Operator {
     }
 
     fn begin(&mut self, world: &mut World, faults: &mut Faults, change: Change) -> bool {
-        let group = self.dice.pick(&world.network.groups().collect::<Vec<_>>());
+        let mut groups = Vec::from_iter(world.network.groups());
+        if change == Change::Leave {
+            // The first ledger keeps the references.
+            groups = world.network.serving_ledgers().skip(1).map(|it| it.name).collect();
+        }
+        let group = self.dice.pick(&groups);
         self.begin_on(world, faults, change, group)
     }
 
@@ -293,6 +314,11 @@ impl Operator {
             }
             Change::ChangeKey => {
                 tasks = [(); 3].map(|()| Task::StepKey(group)).into_iter().chain(tasks).collect()
+            }
+            Change::Leave => {
+                (self.fetched_height, self.idle) = (0, None);
+                world.revise(|network| _ = network.departures.0.insert(group, Departure::Closed));
+                tasks.insert(0, Task::SeeOff(group));
             }
             Change::Restore => tasks.insert(0, Task::Restore),
         }

@@ -4,6 +4,7 @@ mod archives;
 mod backups;
 mod batches;
 mod control;
+pub(crate) mod departures;
 pub(crate) mod history;
 mod keys;
 mod node;
@@ -92,6 +93,8 @@ pub(crate) struct World {
     pub(crate) retention_raised_ms: Option<u64>,
     /// When every group had committed each ledger that was added, or `u64::MAX` until then.
     pub(crate) ledgers_added_ms: BTreeMap<Name, u64>,
+    /// Closed ledgers that only seal empty blocks any more. Nobody can fetch the very last of those.
+    pub(crate) spent_ledgers: Vec<Name>,
     /// Machines that stay down whatever the faults do.
     pub(crate) switched_off: BTreeSet<NodeId>,
     /// For clients, by gateway.
@@ -162,6 +165,7 @@ impl World {
             has_had_rounds: false,
             retention_raised_ms: None,
             ledgers_added_ms: BTreeMap::new(),
+            spent_ledgers: Vec::new(),
             switched_off: BTreeSet::new(),
             news: Vec::new(),
             trap: None,

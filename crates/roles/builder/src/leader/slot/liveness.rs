@@ -96,7 +96,7 @@ impl Liveness {
 
     /// The uptime until which a new leader knows too little of the ledgers to begin a slot.
     pub(crate) fn blind_until_ms(&self, cx: &Context) -> u64 {
-        let has_heard_most = 2 * self.heard.len() > cx.network.ledgers.len();
+        let has_heard_most = 2 * self.heard.len() > cx.network.serving_ledgers().count();
         if has_heard_most { 0 } else { self.since_ms + cx.network.timing().first_pongs_ms }
     }
 
