@@ -65,13 +65,13 @@ impl Rollback {
                     && self.warnings.warned_by((scope.network, scope.archives), now_ms).is_none();
             scope.replica.second_archives(is_seconded);
         }
-        let is_unbroken = scope.replica.continuity() == Continuity::Unbroken;
-        self.doubt.is_vouched &= !is_unbroken;
+        self.doubt.is_vouched = self.doubt.is_vouched && scope.replica.continuity() != Continuity::Unbroken;
         if self.lead.is_none() || scope.replica.machine().is_none() {
             return (self.doubt.inquiry, self.doubt.proposed) = Default::default();
         }
-        let (restarted, mut cleared) =
-            (scope.replica.restarted_archives(), scope.replica.rejoined_archives());
+        let is_unbroken = scope.replica.continuity() == Continuity::Unbroken;
+        let restarted = scope.replica.restarted_archives();
+        let mut cleared = if restarted == none { none.clone() } else { scope.replica.rejoined_archives() };
         let answered = self
             .doubt
             .inquiry

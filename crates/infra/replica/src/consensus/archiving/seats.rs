@@ -123,12 +123,14 @@ impl Archives {
     /// The same, for a `figure` that depends on whose report it is.
     pub(super) fn by_majority_of(&self, figure: impl Fn(NodeId, &Report) -> Option<u64>) -> Option<u64> {
         let figures = self.reports().filter_map(|(id, report)| Some((id, report, figure(id, report)?)));
-        let is_reached = |&(id, report, least): &(NodeId, &Report, u64)| {
+        let mut figures = Vec::from_iter(figures);
+        figures.sort_unstable_by_key(|it| it.2);
+        let is_reached = |&&(id, report, least): &&(NodeId, &Report, u64)| {
             let backers =
-                figures.clone().filter(|it| it.2 >= least && count_together((id, report), (it.0, it.1)));
-            backers.count() >= self.set.majority()
+                figures.iter().filter(|it| it.2 >= least && count_together((id, report), (it.0, it.1)));
+            backers.take(self.set.majority()).count() == self.set.majority()
         };
-        figures.clone().filter(is_reached).map(|(_, _, figure)| figure).max()
+        figures.iter().rfind(is_reached).map(|it| it.2)
     }
 
     /// Whether a majority's reports count together, and all pass `test`.
