@@ -115,6 +115,8 @@ pub struct Gateway {
     kept_times: KeptTimes,
     /// See [`Gateway::keep_file`].
     file: Option<Arc<Configuration>>,
+    /// That of the last such file.
+    pub(crate) round_ms: u64,
     outputs: Vec<Output>,
     pub(crate) work: Vec<(CallId, Work)>,
     seed: Seed,
@@ -154,6 +156,7 @@ impl Gateway {
             teller: TimeTeller::default(),
             kept_times: KeptTimes::default(),
             file: None,
+            round_ms: 0,
             outputs: Vec::new(),
             work: Vec::new(),
             seed,
@@ -181,6 +184,7 @@ impl Gateway {
     /// Keeps the sealed network file, for a group that has been put back to before a change of its key, and so cannot
     /// judge the marks that it is shown.
     pub fn keep_file(&mut self, file: Configuration) {
+        self.round_ms = file.round_ms();
         self.file = Some(Arc::new(file)).filter(|it| !it.network.key_changes.is_empty());
     }
 

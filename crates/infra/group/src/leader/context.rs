@@ -154,6 +154,8 @@ pub(crate) struct Resources {
     pub(crate) cross_checks: CrossChecks,
     pub(crate) reads: DiskReads,
     pub(crate) clock: LeaderClock,
+    /// How many of its own commands the role has proposed.
+    pub(crate) own_commands: u64,
 }
 
 /// A leader's world.
@@ -250,6 +252,7 @@ impl<L: Leader> Context<'_, L> {
     ) -> Option<ProposalId> {
         let proposal_id = self.replica.propose(command.entry(self.time_ms()));
         if command.own().is_some() {
+            self.resources.own_commands += 1;
             self.replica.hurry_archives();
         }
         proposal_id

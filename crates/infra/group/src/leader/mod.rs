@@ -55,6 +55,8 @@ pub(crate) struct Leadership<L> {
     /// The weight that has been taken in, and is not yet in the core, by gateway.
     saving: Space<u16>,
     flushed_ms: u64,
+    /// When it last logged a builder's decision.
+    decided_ms: Option<u64>,
     awaited: VecDeque<(ProposalId, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
     /// Other groups' reads, which go on to wait for the archives even if gateways' do not.
@@ -89,6 +91,7 @@ impl<L: Leader> Leadership<L> {
             second_checks: SecondCheckBudget::default(),
             saving: Space::new(MAX_SAVING_WEIGHT, 0),
             flushed_ms: 0,
+            decided_ms: None,
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
             unprotected: VecDeque::new(),
@@ -118,6 +121,13 @@ impl<L: Leader> Leadership<L> {
             // A builder group may have room where this ledger has none.
             Request::Stage { .. } if self.lack_of_room.is_some() => {
                 cx.answer(call, Response::Trouble(Trouble::Unavailable))
+            }
+            request @ Request::Settle(_) => {
+                let own_commands = cx.resources.own_commands;
+                self.role.request(cx, call, request);
+                if cx.resources.own_commands > own_commands {
+                    self.share_decisions_write(cx);
+                }
             }
             request if !request.reads() => self.role.request(cx, call, request),
             request => self.confirm(cx, call, request),
@@ -185,7 +195,8 @@ impl<L: Leader> Leadership<L> {
                     let verdicts = calls.iter_mut().flat_map(|it| &mut it.verdicts);
                     verdicts.filter(|it| **it == Ok(*id)).for_each(|it| *it = Err(Rule::Delay.refusal()));
                 }
-                calls.into_iter().for_each(|saving| self.acknowledge(cx, saving));
+                let mut outcomes = &applied.outcomes[..];
+                calls.into_iter().for_each(|saving| self.acknowledge(cx, saving, &mut outcomes));
                 cx.reach_once_answered(Point::AfterSave);
             }
             Some((_, Awaited::Cancel(call, id))) => self.tell_cancelled(cx, call, id),

@@ -7,7 +7,7 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{CheckedBundle, Refusal, SignedBundle, Status, format::since};
+use sb_protocol::{BundleId, CheckedBundle, Refusal, SignedBundle, Status, format::since};
 use sb_store::StoreError;
 
 use super::{Awaited, Leadership, pulses::NextPulse};
@@ -33,6 +33,9 @@ const LINGER_MS: u64 = 4;
 /// Slow checks show a machine that is short of processors, where small entries would take what the checks need. So an
 /// entry then waits for half of the time that they take, up to this.
 const MAX_LINGER_MS: u64 = 50;
+
+/// While rounds come, an entry waits for up to this long to share the write of the next decision.
+const AWAIT_DECISION_MS: u64 = 16;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
@@ -251,8 +254,8 @@ impl<L: Leader> Leadership<L> {
             // What must still cross the network before it is due has to start that much earlier.
             gather_ms(cx.network, self.role.until_due_ms(cx).saturating_sub(3 * cx.network.delay_ms))
         } else {
-            // It is a little less than a beat, so that an entry that was late does not make all later ones late.
-            cx.network.builder_beat_ms() - 1
+            // It is less than a beat, so that an entry that was late does not make later ones late.
+            cx.network.builder_beat_ms() / 2
         };
         // The calls of one beat come together, and their checks end one after the other.
         let since_ms = *self.gathered.since_ms.get_or_insert(cx.host.uptime_ms());
@@ -262,6 +265,8 @@ impl<L: Leader> Leadership<L> {
         // Each caller comes to this ledger at another moment of its sweep.
         let linger_ms =
             linger_ms.max(if cx.saves_singles() { cx.network.sweep_ms().min(gap_ms / 4) } else { 0 });
+        let awaits_decision = self.decided_ms.is_some_and(|it| since_ms < it + 2 * cx.round_ms());
+        let linger_ms = linger_ms.max(if awaits_decision { AWAIT_DECISION_MS.min(gap_ms) } else { 0 });
         let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms);
         let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
@@ -269,6 +274,15 @@ impl<L: Leader> Leadership<L> {
         }
         self.flush(cx);
         u64::MAX
+    }
+
+    /// A ledger has just logged a builder's decision. The singles that have gathered go with it, since a commit's messages
+    /// and fsyncs cost more than a hundred singles. Just then they hold up no vote, and meet the fewest holds.
+    pub(super) fn share_decisions_write(&mut self, cx: &mut Context<L>) {
+        self.decided_ms = Some(cx.host.uptime_ms());
+        if cx.round_ms() > 0 && !self.gathered.calls.is_empty() {
+            self.flush(cx);
+        }
     }
 
     pub(super) fn flush(&mut self, cx: &mut Context<L>) {
@@ -297,10 +311,12 @@ impl<L: Leader> Leadership<L> {
 
     /// Answers a call to save, whose entry has been applied. A bundle that is unknown even now was
     /// left out for its expiry or as unfit, and one that is pruned may never have been saved.
+    /// The entry's `outcomes` that are this call's come first, and are taken off.
     pub(super) fn acknowledge(
         &mut self,
         cx: &mut Context<L>,
         Saving { call, watch, taken, verdicts, unfit }: Saving,
+        outcomes: &mut &[(BundleId, Status)],
     ) {
         self.saving.give_back(call.from.number.into(), taken);
         let (ids, limits) = (verdicts.iter().flatten().copied().collect(), cx.expiry_limits());
@@ -308,7 +324,7 @@ impl<L: Leader> Leadership<L> {
         // Rule 17: an expired single may have landed in a past that is lost. A builder group's answer waits out the doubt.
         let may_have_forgotten = cx.may_have_gone_back() && cx.saves_singles();
         let closes_ledger = cx.network.departures.under_way().next().is_some();
-        self.tell(cx, (call, None), ids, watch, move |statuses| {
+        self.tell(cx, (call, None), (ids, outcomes), watch, move |statuses| {
             // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
             let unless_moved =
                 |read| if let Err(StoreError::Moved) = read { Ok(None) } else { read.map(Some) };

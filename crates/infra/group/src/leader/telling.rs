@@ -24,7 +24,7 @@ impl<L: Leader> Leadership<L> {
         let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), cx.doubts(id))).collect();
         ids.retain(|id| cx.is_home(id));
         self.close_soon(cx, &ids);
-        self.tell(cx, (call, Some(retry)), ids, watch, move |statuses| {
+        self.tell(cx, (call, Some(retry)), (ids, &mut &[][..]), watch, move |statuses| {
             let alone = |read: Result<_, _>| match read {
                 Err(StoreError::History(_)) => Ok(Err(NoStatus::Unavailable)),
                 read => read.map(Ok),
@@ -58,7 +58,7 @@ impl<L: Leader> Leadership<L> {
     pub(super) fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
         self.close_soon(cx, &[id]);
         let is_doubted = cx.doubts(&id);
-        self.tell(cx, (call, None), vec![id], false, move |statuses| {
+        self.tell(cx, (call, None), (vec![id], &mut &[][..]), false, move |statuses| {
             match statuses.next().expect("one was asked for")? {
                 Status::Unknown if is_doubted => Ok(Response::Trouble(Trouble::InDoubt)),
                 status => Ok(Response::Cancelled(CancelOutcome::Status(status))),
@@ -67,33 +67,43 @@ impl<L: Leader> Leadership<L> {
     }
 
     /// Answers `call` with what `respond` makes of the statuses of `ids`. See [`Context::cross_check`] for `retry`.
+    ///
+    /// The `outcomes` are those of an entry that has just been applied, in the order of the ids. The replicas compare
+    /// them, so they need no look-up and no cross-check, as in a notice.
     pub(super) fn tell(
         &self,
         cx: &mut Context<L>,
         (call, retry): (Call, Option<Request>),
-        ids: Vec<BundleId>,
+        (ids, outcomes): (Vec<BundleId>, &mut &[(BundleId, Status)]),
         watch: bool,
         respond: impl Fn(StatusesRead) -> Result<Response, StoreError> + Send + 'static,
     ) {
-        let mut known = Vec::with_capacity(ids.len());
+        // A follower that is further on may know an id that is unknown here, so only a read can afford to ask about those.
+        let matters = |it: &Status| it.is_final() || *it == Status::Unknown && retry.is_some();
+        let (mut known, mut checked, mut found) = (Vec::with_capacity(ids.len()), Vec::new(), Vec::new());
         for id in &ids {
-            if let Some(status) = cx.core().told(id) {
-                known.push(Some(status));
+            if outcomes.first().is_some_and(|(first, _)| first == id) {
+                known.push(outcomes.split_off_first().map(|&(_, status)| status));
+                continue;
+            }
+            let status = if let Some(status) = cx.core().told(id) {
+                Some(status)
             } else if cx.core().pending(id).is_some() {
-                known.push(Some(Status::Pending(self.role.waiting_for(cx, id))));
                 if watch {
                     cx.resources.responder.watch(call.from, *id);
                 }
+                Some(Status::Pending(self.role.waiting_for(cx, id)))
             } else if cx.is_home(id) {
-                known.push(cx.statuses().in_memory(id));
+                cx.statuses().in_memory(id)
             } else {
                 return cx.answer(call, Response::Trouble(Trouble::Unavailable));
+            };
+            if let Some(status) = status.filter(matters) {
+                checked.push(*id);
+                found.push(Ok(status));
             }
+            known.push(status);
         }
-        // A follower that is further on may know an id that is unknown here, so only a read can afford to ask about those.
-        let matters = |it: &Status| it.is_final() || *it == Status::Unknown && retry.is_some();
-        let read = ids.iter().zip(&known).filter_map(|(&id, status)| Some((id, Ok(status.filter(matters)?))));
-        let (checked, found): (Vec<_>, _) = read.unzip();
         if !checked.is_empty() {
             cx.cross_check(
                 call,

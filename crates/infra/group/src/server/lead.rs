@@ -52,6 +52,7 @@ impl<L: Leader> Server<L> {
             checkers: Checkers::new(host, *group),
             reads: Default::default(),
             clock,
+            own_commands: 0,
         };
         let cx = &mut Context {
             host,

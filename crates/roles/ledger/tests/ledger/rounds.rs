@@ -455,3 +455,28 @@ fn a_look_ahead_shows_a_top_up_that_is_passed_on_and_no_help_from_rival_buyers()
     assert_eq!(net.ahead(CASH, &keys), [(0, View::Counter(Range { low: 0, high: 100 }))]);
     assert_eq!(net.ahead(TICKETS, &[Ticketing::seats_left(GIG)]), []);
 }
+
+#[test]
+fn singles_wait_briefly_for_a_decision_and_share_its_write() {
+    let mut net = start();
+    let (first, second) = (net.sign(&ALICE, checkout(&ALICE, 1)), net.sign(&BOB, checkout(&BOB, 1)));
+    let round = net.round(0, &[&first]);
+    net.decide(&round, &[Committed]);
+    let round = net.round(1, &[&second]);
+    let send = |net: &mut Net| {
+        let bundles = vec![net.sign(&ALICE, pay(&ALICE, 1)).to_signed()];
+        let save = Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() };
+        let asked = net.send(gateway(), CASH, save);
+        net.wait_ms(10);
+        assert!(net.answer(asked).is_none());
+        asked
+    };
+
+    let shared = send(&mut net);
+    net.send(BUILDER, CASH, Request::Settle(round.certificate(CASH, &[Committed])));
+    assert!(matches!(net.answer(shared), Some(Response::Saved(_))));
+    net.wait_ms(20);
+    let alone = send(&mut net);
+    net.wait_ms(10);
+    assert!(matches!(net.answer(alone), Some(Response::Saved(_))), "no decision has come");
+}

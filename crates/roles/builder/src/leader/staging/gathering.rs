@@ -77,5 +77,5 @@ fn last_beat_ms(cx: &Context, sent_ms: u64, gap_ms: u64) -> u64 {
     let Some(least_ms) = gap_ms.checked_sub(cx.network.beat_ms()) else { return sent_ms + gap_ms };
     let from_ms = sent_ms + least_ms + 1;
     let until_slot_ms = (cx.host.uptime_ms() + cx.until_next_slot_ms()).saturating_sub(from_ms);
-    from_ms + cx.network.until_beat_ms(until_slot_ms)
+    from_ms + cx.network.until_beat_ms(until_slot_ms, 0)
 }
