@@ -404,6 +404,26 @@ impl<C: RoleState> GroupMachine<C> {
         }
     }
 
+    /// Applies what a command says beside its main purpose, and takes out its sheets.
+    fn begin(
+        &mut self,
+        store: &mut Store,
+        time_ms: u64,
+        command: &mut Command<C::Command>,
+    ) -> Vec<Arc<Sheet>> {
+        if command.has_time() {
+            self.time_ms = time_ms;
+            self.running.begin_at(time_ms);
+        }
+        if let Command::Witness(marks) | Command::OldWitness(marks) | Command::OwnWithMarks(_, marks) =
+            command
+        {
+            self.witness.extend(mem::take(marks));
+        }
+        self.change_history(store, command);
+        if let Command::Sheets(sheets, _) = command { mem::take(sheets) } else { Vec::new() }
+    }
+
     /// Applies a command that a leader gave at `time_ms`.
     pub fn run(
         &mut self,
@@ -411,18 +431,7 @@ impl<C: RoleState> GroupMachine<C> {
         time_ms: u64,
         mut command: Command<C::Command>,
     ) -> Applied<C::Event> {
-        if command.has_time() {
-            self.time_ms = time_ms;
-            self.running.begin_at(time_ms);
-        }
-        if let Command::Witness(marks) | Command::OldWitness(marks) | Command::OwnWithMarks(_, marks) =
-            &mut command
-        {
-            self.witness.extend(std::mem::take(marks));
-        }
-        self.change_history(store, &command);
-        let sheets =
-            if let Command::Sheets(sheets, _) = &mut command { mem::take(sheets) } else { Vec::new() };
+        let sheets = self.begin(store, time_ms, &mut command);
         let Self { core, statuses, running, digest, .. } = self;
         let (bounds, outcomes, told) = Default::default();
         let (configuration, format) = (self.configuration.clone(), self.format.number);
