@@ -1165,6 +1165,10 @@ export interface AsOf {
    * Present if that block is not sealed, and the read also comes after the parts that have landed in it so far.
    */
   withParts?: boolean
+  /**
+   * Present if the read also shows the singles that have run early, and will be in the next block.
+   */
+  withSingles?: boolean
 }
 /**
  * A signer's wish that a pending bundle should not land.
@@ -1254,8 +1258,8 @@ export interface Head {
    */
   slot: number
   /**
-   * The height of the next block, if that is open for rounds and already holds something. Outcomes in it may have
-   * been told. A call for that block or its header waits for the end of the slot.
+   * With rounds, the height of the last block that is not sealed and already holds something: the next, or with early
+   * singles the one after. Outcomes in it may have been told. A call for that block or its header waits for its seal.
    */
   open?: number | null
 }

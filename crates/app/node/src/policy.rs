@@ -43,11 +43,13 @@ impl PolicySource {
         };
         let configured = configured.map_err(|problem| format!("`policy`: {problem}"))?;
         let waits_for_archives = configured.waits_for_archives();
+        let singles_wait_for_cut = !configured.runs_singles_early();
         Ok(self.veto_percent.map_or(configured, |not_now_percent| {
             Box::new(StandardPolicy {
                 not_now_percent,
                 order: Order::Reversed,
                 waits_for_archives,
+                singles_wait_for_cut,
                 ..StandardPolicy::default()
             })
         }))

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
-use sb_protocol::{MAX_AMOUNT, Reason, wire};
+use sb_protocol::{MAX_AMOUNT, Reason, sabotage::Bug, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 
@@ -59,6 +59,8 @@ pub struct Access<'a> {
     pub(crate) may_overwrite: bool,
     /// When the part's bundle expires, in seconds since 1970.
     pub(crate) expires_at: u32,
+    /// Only for an [early single](crate::run_early_single): the counters that it has kept under a ceiling of its rules.
+    pub(crate) capped: Option<Vec<Key>>,
 }
 
 impl<'a> Access<'a> {
@@ -85,6 +87,7 @@ impl<'a> Access<'a> {
             declared: None,
             may_overwrite: false,
             expires_at: 0,
+            capped: None,
         }
     }
 
@@ -124,6 +127,13 @@ impl<'a> Access<'a> {
             Some(&Effect::Add(so_far)) => i128::from(so_far) + amount,
             _ => amount,
         };
+        if let Some(capped) = &mut self.capped {
+            // Effects are net, so they would not show all that it needs of a counter that it takes both up and down.
+            if (delta - amount).signum() * amount.signum() < 0 && !Bug::EarlySingleIsNet.is_planted() {
+                return Err(Halt::Depends);
+            }
+            capped.extend((most < MAX_AMOUNT).then_some(key));
+        }
         let range = self.state.counter_to_change(&key, delta, most);
         let (low, high) = (i128::from(range.low) + delta, i128::from(range.high) + delta);
         if high < 0 || low > most.into() {

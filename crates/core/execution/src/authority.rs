@@ -68,6 +68,10 @@ impl<R: Rules> Rules for Governed<R> {
         }
     }
 
+    fn allows_early_singles(&self) -> bool {
+        self.0.allows_early_singles()
+    }
+
     fn gives_verdicts(&self) -> bool {
         self.0.gives_verdicts()
     }

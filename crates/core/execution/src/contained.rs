@@ -47,6 +47,10 @@ impl<R: Rules> Rules for Contained<R> {
         unless_it_panics(|| self.0.needs_grant(step)).unwrap_or(true)
     }
 
+    fn allows_early_singles(&self) -> bool {
+        self.0.allows_early_singles()
+    }
+
     fn gives_verdicts(&self) -> bool {
         self.0.gives_verdicts()
     }

@@ -37,6 +37,7 @@ pub use plans::{Plan, Plans};
 pub use reading::Reading;
 pub use references::References;
 pub use rules::{
-    BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_on_keys, run_single, run_single_on_keys,
+    BadStep, Field, Opening, Rulebook, Rules, Verdict, run, run_early_single, run_on_keys, run_single,
+    run_single_on_keys,
 };
 pub use scratch::{Footprint, PartKeys, Scratch, failure_on};

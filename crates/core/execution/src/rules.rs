@@ -24,6 +24,13 @@ pub trait Rules: Send + Sync {
         false
     }
 
+    /// Whether its singles may [run early](run_early_single), and so before parts that the chain replays before them. Say
+    /// so only if each step passes on every [`Halt`] that it gets, and if all steps keep a counter under the same ceiling
+    /// for as long as the cells that they read stay the same.
+    fn allows_early_singles(&self) -> bool {
+        false
+    }
+
     /// Every key that the step may touch: at most [`sb_protocol::KEYS_PER_WEIGHT`] for each unit of its
     /// [weight](Step::weight), and two fewer in all if it [needs a grant](Self::needs_grant). A builder reads just these.
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys;
@@ -221,6 +228,22 @@ pub fn run_single_on_keys(
     keys: &[Keys],
 ) -> Verdict {
     judge(rules, single, ledger, Access::for_single(state), in_turn(keys))
+}
+
+/// The effects of a single that succeeds whichever way the open parts go, unless it both debits and credits one counter.
+/// With them come the counters that it has kept under a ceiling of its rules. It will succeed on any other state too in
+/// which its cells are the same, and its effects leave each counter within its bounds.
+pub fn run_early_single(
+    rules: &dyn Rules,
+    single: &Bundle,
+    ledger: Name,
+    state: &dyn State,
+    keys: &[Keys],
+) -> Option<(Effects, Vec<Key>)> {
+    let mut access = Access::for_single(state);
+    access.capped = Some(Vec::new());
+    run_steps(rules, single, ledger, &mut access, in_turn(keys)).ok()?;
+    Some((access.effects, access.capped?))
 }
 
 fn in_turn<'a>(keys: &'a [Keys]) -> impl FnMut(&Step, Option<Payment>) -> &'a Keys {

@@ -39,6 +39,11 @@ pub trait SizedState: State {
     /// The size of that.
     fn settled_bytes(&self) -> u64;
 
+    /// How far the size at other points of the chain, at which a part must fit too, may be from that.
+    fn unsure_bytes(&self) -> u64 {
+        0
+    }
+
     /// The holds.
     fn holds(&self) -> &Holds;
 }
@@ -203,7 +208,8 @@ fn size(state: &impl SizedState) -> Range {
         growth.add(key_bytes(state.settled(), &key), key_bytes(state, &key));
     }
     let with = |change| state.settled_bytes().strict_add_signed(change);
-    Range { low: with(growth.least), high: with(growth.most) }
+    let unsure = state.unsure_bytes();
+    Range { low: with(growth.least).saturating_sub(unsure), high: with(growth.most) + unsure }
 }
 
 /// A listing goes when its counter reaches zero, so it is measured with that, and not by itself.

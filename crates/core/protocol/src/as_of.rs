@@ -14,20 +14,24 @@ pub struct AsOf {
     /// Present if that block is not sealed, and the read also comes after the parts that have landed in it so far.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub with_parts: bool,
+    /// Present if the read also shows the singles that have run early, and will be in the next block.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_singles: bool,
 }
 
-/// The two flags between nodes. The first two are encoded as the one flag of format 10, which has no rounds.
+/// The flags between nodes. The first two are encoded as the one flag of format 10, which has no rounds.
 #[derive(Serialize, Deserialize)]
 enum Stage {
     Cut,
     Sealed,
     WithParts,
+    WithSingles { sealed: bool, with_parts: bool },
 }
 
 impl AsOf {
     /// The point after the whole block at `height` if it is `sealed`, and else just after its own section.
     pub const fn new(height: u64, sealed: bool) -> Self {
-        Self { height, sealed, with_parts: false }
+        Self { height, sealed, with_parts: false, with_singles: false }
     }
 }
 
@@ -37,6 +41,7 @@ impl Serialize for AsOf {
             return Self::serialize(self, serializer);
         }
         let stage = match (self.sealed, self.with_parts) {
+            (sealed, with_parts) if self.with_singles => Stage::WithSingles { sealed, with_parts },
             (true, _) => Stage::Sealed,
             (false, true) => Stage::WithParts,
             (false, false) => Stage::Cut,
@@ -51,10 +56,13 @@ impl<'de> Deserialize<'de> for AsOf {
             return Self::deserialize(deserializer);
         }
         let (height, stage) = Deserialize::deserialize(deserializer)?;
-        Ok(Self {
-            height,
-            sealed: matches!(stage, Stage::Sealed),
-            with_parts: matches!(stage, Stage::WithParts),
+        Ok(match stage {
+            Stage::Cut => Self::new(height, false),
+            Stage::Sealed => Self::new(height, true),
+            Stage::WithParts => Self { with_parts: true, ..Self::new(height, false) },
+            Stage::WithSingles { sealed, with_parts } => {
+                Self { height, sealed, with_parts, with_singles: true }
+            }
         })
     }
 }

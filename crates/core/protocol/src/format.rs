@@ -73,6 +73,8 @@ pub mod since {
     /// Blocks are shelved in the [`packed`](crate::packed) form, and statuses without what their neighbours share.
     /// A table copies nothing forward while its journal is short.
     pub const SHORT_RECORDS: u16 = 11;
+    /// Under rounds, a single can run as it is saved.
+    pub const EARLY_SINGLES: u16 = 11;
     /// A ticketing ledger takes `sell-ticket` steps.
     pub const SIGNED_SALES: u16 = 11;
     /// A ticketing ledger reserves seats, records their prices, and lets holders return and redeem tickets.

@@ -109,6 +109,22 @@ pub enum Bug {
     EndOmitsVoids,
     /// A builder's leader ends no link until it has begun a round of its own.
     NewLeaderForgetsEnd,
+    /// A part may spend what an early single has credited, though the chain replays it first.
+    SpendEarlyCredit,
+    /// A part may read and write the cells that early singles have used.
+    PartsIgnoreEarlyCells,
+    /// A single runs early though it needs more of a counter than its net effect shows.
+    EarlySingleIsNet,
+    /// A bundle fails for lack of what an early single has taken, though the chain replays that later.
+    FailByEarlyDebit,
+    /// A bundle fails at once though an early single has brought what it lacks.
+    FailDespiteEarlyCredit,
+    /// After an outage, early singles go into a block of a slot in which they have expired.
+    EarlySingleOutlivesExpiry,
+    /// Early singles keep using a key, however long a part has waited for it.
+    EarlySinglesStarveParts,
+    /// A client's read leaves out the early singles.
+    ReadOmitsEarlySingles,
     /// A constant minus a slot is given the range of a constant plus it.
     EvmMinusAsPlus,
     /// A part reaches one slot in two ways, and the counter behind either may still move.
@@ -173,7 +189,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 50] = [
+    pub const ALL: [Self; 58] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -224,6 +240,14 @@ impl Bug {
         Self::FailBeforeTopUp,
         Self::EndOmitsVoids,
         Self::NewLeaderForgetsEnd,
+        Self::SpendEarlyCredit,
+        Self::PartsIgnoreEarlyCells,
+        Self::EarlySingleIsNet,
+        Self::FailByEarlyDebit,
+        Self::FailDespiteEarlyCredit,
+        Self::EarlySingleOutlivesExpiry,
+        Self::EarlySinglesStarveParts,
+        Self::ReadOmitsEarlySingles,
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.

@@ -56,7 +56,7 @@ impl Bundle {
 /// queue. Instead, the heavier a transaction is, the sooner a queue is full for it. One that weighs more
 /// than `ORDINARY` is *heavy*: at twice that it is taken while heavy ones fill less than half of the
 /// queue, and so on. By default a bundle of four steps is still ordinary.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Load<const ORDINARY: usize = 4> {
     total: usize,
     heavy: usize,

@@ -37,6 +37,7 @@ impl Postponable {
             Header(Some(_))
                 | Block(_)
                 | PartProof(_)
+                | Request::Place(_)
                 | SettledCertificate { .. }
                 | Certificate { .. }
                 | CommitProof(_)

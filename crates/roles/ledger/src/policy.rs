@@ -39,6 +39,12 @@ pub trait Policy: Send {
         BlockSize::default()
     }
 
+    /// Whether, under rounds, a single that succeeds may run as it is saved, and not at the next cut. Then it is final in a
+    /// few commits, and can no longer be cancelled. It is asked at each cut.
+    fn runs_singles_early(&self) -> bool {
+        true
+    }
+
     /// Whether the ledger answers its clients only with what its archives have, however long they take. Then no loss of
     /// its own disks or the gateways' can take back a single, but its singles and reads stop while two archives are down.
     /// Followers are asked this too, since they tell outcomes.
@@ -81,6 +87,11 @@ pub struct StandardPolicy {
     // journal/bugs/a-builder-group-kept-a-loss-to-itself.md.
     /// See [`Policy::waits_for_archives`].
     pub waits_for_archives: bool,
+    // Gain: each single can be cancelled until the cut, and no bundle ever waits for one that came after the cut. Off because
+    // singles then take up to a slot, and not 60 ms. Turn it on where bundles must always win. Journal: journal/early-singles.md.
+    /// The opposite of [`Policy::runs_singles_early`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub singles_wait_for_cut: bool,
 }
 
 impl Policy for StandardPolicy {
@@ -115,6 +126,10 @@ impl Policy for StandardPolicy {
 
     fn block_size(&self) -> BlockSize {
         self.block_size
+    }
+
+    fn runs_singles_early(&self) -> bool {
+        !self.singles_wait_for_cut
     }
 
     fn waits_for_archives(&self) -> bool {

@@ -32,7 +32,7 @@ pub fn check(
     };
     let watches = index::build(&audit)?;
     let traces = replay::all(&audit, chains, &watches)?;
-    let Timeline { points, positions } = timeline::of_ledgers(&audit, &watches, &traces)?;
+    let Timeline { points, positions, singles } = timeline::of_ledgers(&audit, &watches, &traces)?;
     let crowds = Crowds::of(&audit)?;
     Judge {
         audit: &audit,
@@ -40,6 +40,7 @@ pub fn check(
         traces: &traces,
         progress: &points,
         told_positions: &positions,
+        told_singles: &singles,
         crowds,
     }
     .judge_all()?;

@@ -21,6 +21,7 @@
 mod audit;
 mod chains;
 mod check;
+mod early;
 mod evm;
 mod files;
 mod findings;

@@ -58,8 +58,8 @@ pub struct Allowances {
     /// any record that does not say.
     #[serde(default = "yes")]
     pub before_format_11: bool,
-    /// Parts may have landed in blocks that were still open. So an outcome proves no seal, and a read's `asOf` is only
-    /// a lower bound within its block. Set it if the network has had rounds at any time in the run.
+    /// Parts may have landed in blocks that were still open, and singles before their cut. So an outcome proves no seal, and
+    /// a read's `asOf` is only a lower bound. Set it if the network has had rounds at any time in the run.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_rounds: bool,
 }

@@ -437,6 +437,9 @@ impl Plan {
             let changes = [Change::SetRounds, Change::SetRounds, Change::AddBuilder];
             self.changes.splice(..0, dice.some_of(changes, 8));
         }
+        for ledger in dice.some_of(&self.network.ledgers, if self.round_ms > 0 { 15 } else { 0 }) {
+            self.policies.entry(ledger.name).or_default().singles_wait_for_cut = true;
+        }
         self
     }
 

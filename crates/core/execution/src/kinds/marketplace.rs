@@ -66,6 +66,10 @@ impl Rules for Marketplace {
         step.action == CREATE_ITEM
     }
 
+    fn allows_early_singles(&self) -> bool {
+        true
+    }
+
     fn keys(&self, step: &Step, _: Option<Payment>) -> Keys {
         let (item, owned) = (step.asset, Self::owned(step.asset, step.from));
         let with_listing = |listed: Key| smallvec![owned, listed, listed.with_tag(LISTING)];

@@ -56,6 +56,10 @@ impl Rules for Money {
         step.action == RUN_PROGRAMME
     }
 
+    fn allows_early_singles(&self) -> bool {
+        true
+    }
+
     fn keys(&self, step: &Step, payment: Option<Payment>) -> Keys {
         match (step.action, payment) {
             (TRANSFER, _) => smallvec![Self::balance(step.from), Self::balance(step.to)],

@@ -124,6 +124,10 @@ impl Rules for Ticketing {
         matches!(step.action, CREATE_EVENT | CREATE_NUMBERED_EVENT)
     }
 
+    fn allows_early_singles(&self) -> bool {
+        true
+    }
+
     fn keys(&self, step: &Step, _: Option<Payment>) -> Keys {
         let (event, tickets) = (step.asset, |owner| Self::tickets(step.asset, owner));
         let mut keys: Keys = match step.action {

@@ -93,6 +93,9 @@ pub trait RoleState: Sized + Send + 'static {
         None
     }
 
+    /// Follows the `count` calls of [`RoleState::save`] that one entry has made.
+    fn saved(&mut self, _count: usize, _change: &mut Change) {}
+
     /// Fails a pending bundle for `reason`, unless its fate is no longer this group's alone to say.
     fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change);
 
@@ -573,6 +576,7 @@ fn save(
         }
     }
     change.compare(&saved);
+    core.saved(saved.len(), change);
     let latest_expiry_s = saved.iter().map(BundleId::expiry_s).max().unwrap_or(0);
     Saved { latest_expiry_s, unsigned: unsigned.into_values().collect() }
 }

@@ -21,6 +21,7 @@ impl Ahead {
         match (view, self.unsure.contains(key)) {
             (View::Counter(_), true) => View::Counter(Range { low: 0, high: MAX_AMOUNT }),
             (&View::Counter(range), false) => View::Counter(self.holds.over_counter(key, range)),
+            (View::Cell(cell), _) if cell.certain().is_none() => view.clone(),
             (View::Cell(cell), true) => {
                 let other = if cell.value.is_empty() { vec![0] } else { Vec::new() };
                 View::Cell(CellView { open_write: Some(other.into()), ..(**cell).clone() }.into())

@@ -51,7 +51,9 @@ struct Singles {
 
 impl Singles {
     fn waiting(cx: &Context) -> Self {
-        cx.core().live_singles(cx.start_ms(cx.slot())).fold(Self::default(), |sum, it| sum + Self::of(cx, it))
+        let (count, load) = cx.core().early_singles();
+        let early = Self { count, load, ..Self::default() };
+        cx.core().live_singles(cx.start_ms(cx.slot())).fold(early, |sum, it| sum + Self::of(cx, it))
     }
 
     fn of(cx: &Context, single: &CheckedBundle) -> Self {

@@ -1,5 +1,5 @@
-//! A builder's read for the bundles that seem to fail. It also tells what the saved singles may change, so that a checkout
-//! waits for the top-up before it, and no other loser waits for a cut.
+//! A builder's read for the bundles that seem to fail. It also tells what the early singles have changed, and
+//! what the saved ones may. So a checkout waits for the top-up before it, and no other loser waits for a cut.
 
 use std::mem;
 
@@ -9,7 +9,10 @@ use sb_group::{Call, Request, Response};
 use sb_protocol::{BundleId, sabotage::Bug};
 
 use super::Context;
-use crate::{LedgerState, engine::Ahead};
+use crate::{
+    LedgerState,
+    engine::{Ahead, EarlyShown},
+};
 
 #[derive(Default)]
 pub(super) struct Foresight {
@@ -50,10 +53,13 @@ impl Foresight {
         if chain.is_own_open() {
             return self.waiting.push((call, keys));
         }
-        let (as_of, views, foreseen) = (chain.as_of(), chain.views(&keys), self.ahead(chain));
-        let changed = (0..).zip(keys.iter().zip(&views)).filter_map(|(place, (key, view))| {
-            Some((place, foreseen.over(key, view))).filter(|(_, later)| later != view)
-        });
+        let (as_of, present, foreseen) = (chain.as_of(), chain.views(&keys), self.ahead(chain));
+        let shown =
+            if Bug::FailDespiteEarlyCredit.is_planted() { EarlyShown::Undone } else { EarlyShown::AsHolds };
+        let with_early = chain.showing_early(&keys, present.clone(), shown);
+        let views = chain.showing_early(&keys, present, EarlyShown::Undone);
+        let later = keys.iter().zip(&with_early).map(|(key, view)| foreseen.over(key, view));
+        let changed = (0..).zip(later).filter(|(place, later)| *later != views[*place as usize]);
         let ahead = changed.collect();
         let Reading { views, checksums } = Reading::new(&keys, views);
         let found = Response::Seen { as_of, views: views.clone(), checksums: Bytes::new() };

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use sb_group::{GroupMachine, Request, Response};
-use sb_protocol::Name;
+use sb_protocol::{Name, NodeId};
 use sb_store::Store;
 
-use super::readers::{is_part_in_doubt, part_status};
+use super::readers::{is_part_in_doubt, part_status, views_for};
 use crate::{LedgerState, engine::Reply};
 
 pub(super) fn reread(
@@ -16,9 +16,11 @@ pub(super) fn reread(
 ) -> Option<Response> {
     let (chain, as_of) = (&machine.core, machine.core.as_of());
     match question {
-        Request::Look { keys, .. } => {
-            Some(Response::Seen { as_of, views: chain.views(keys), checksums: Bytes::new() })
-        }
+        Request::Look { keys, .. } => Some(Response::Seen {
+            as_of,
+            views: views_for(chain, caller == NodeId::GATEWAYS, keys),
+            checksums: Bytes::new(),
+        }),
         Request::Part(id) if !is_part_in_doubt(chain, id) => machine.statuses.in_memory(id).map(part_status),
         Request::Query { question, .. } => match chain.engine().query(store, question, u64::MAX).reply {
             Reply::Now(answer) => Some(Response::Queried { as_of, answer }),

@@ -20,6 +20,10 @@ pub(super) struct Owed {
 }
 
 impl Owed {
+    pub(super) fn is_empty(&self) -> bool {
+        self.parts.is_empty()
+    }
+
     /// Whether the part of `id` may not be sealed now. It could land twice, or spend what an owed part is about to.
     pub(super) fn keeps_out(&self, id: &BundleId) -> bool {
         self.is_due || self.parts.contains_key(id)

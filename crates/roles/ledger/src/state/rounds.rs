@@ -13,8 +13,8 @@ use sb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, LatelyStaged, LedgerState, Section, cut::OpenOwn, end::Ending, packed::GrowingRecord,
-    round_evidence::KeptRound,
+    Batch, LatelyStaged, LedgerState, Section, cut::OpenOwn, early::EarlySingles, end::Ending,
+    packed::GrowingRecord, round_evidence::KeptRound,
 };
 
 /// What rounds add to a checkpoint's head.
@@ -23,6 +23,7 @@ pub(super) struct Rounds {
     /// Whether the last block that was cut takes rounds, and so no batches.
     pub(super) are_on: bool,
     pub(super) open_own: Option<OpenOwn>,
+    pub(super) early: EarlySingles,
     /// It outlasts the seal. No earlier one is needed, since the offer of a round shows that those before it are decided.
     last_vote: Option<CastOnRound>,
     /// By height, from a block's first place until it is finalized.

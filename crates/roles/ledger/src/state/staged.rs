@@ -72,6 +72,12 @@ impl Staged {
         self.bundles.get(id).is_some_and(|it| time_ms < it.since_ms + FRESHLY_STAGED_MS)
     }
 
+    /// At most so many bundles. The next `turn` gives the next ones.
+    pub(super) fn in_turn(&self, turn: usize, most: usize) -> impl Iterator<Item = &CheckedBundle> {
+        let first = turn % self.len().div_ceil(most).max(1) * most;
+        self.bundles[first..].values().take(most).map(|it| &*it.bundle)
+    }
+
     pub(super) fn len(&self) -> usize {
         self.bundles.len()
     }

@@ -33,6 +33,14 @@ pub(crate) fn start() -> Net {
     net
 }
 
+/// The same, but all singles on the cash ledger wait for the cut.
+fn start_without_early_singles() -> Net {
+    let mut net = start();
+    net.set_policy(CASH, StandardPolicy { singles_wait_for_cut: true, ..StandardPolicy::default() });
+    net.next_slot();
+    net
+}
+
 fn offer_of(base: Base, index: u64, parts: &[BundleId]) -> Request {
     Request::Round { number: round_number(number_on(base), index), base, parts: parts.to_vec(), chained: 0 }
 }
@@ -346,7 +354,7 @@ fn staging_is_answered_before_the_log_has_it_and_is_logged_with_the_round() {
 
 /// At a cut, Alice's checkout for 90 is undecided. Her single for 50 was saved a slot ago, and so was one of Bob's.
 pub(crate) fn cut_with_round_open() -> (Net, Link, [CheckedBundle; 2]) {
-    let mut net = start();
+    let mut net = start_without_early_singles();
     let singles = [net.sign(&ALICE, pay(&ALICE, 50)), net.sign(&BOB, pay(&BOB, 1))];
     singles.iter().for_each(|single| assert!(net.save(single).is_ok()));
     let alices = net.sign(&ALICE, checkout(&ALICE, 3));
@@ -436,7 +444,7 @@ fn where_no_round_may_fit_in_a_slot_a_block_that_was_read_waits_for_its_first() 
 
 #[test]
 fn a_look_ahead_shows_a_top_up_that_is_passed_on_and_no_help_from_rival_buyers() {
-    let mut net = start();
+    let mut net = start_without_early_singles();
     let (carol, dave) = (sb_protocol::Wallet::derive(0, "user", 2), sb_protocol::Address([9; 20]));
     let keys = [Money::balance(BOB.address()), Money::balance(dave)];
     assert_eq!(net.ahead(CASH, &keys), []);

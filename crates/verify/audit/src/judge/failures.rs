@@ -2,7 +2,8 @@
 //!
 //! That *window* is bounded without any node's clock. It opens at the furthest point or part that anyone had
 //! seen before the transaction was sent, and closes before the first transaction in the chain that was
-//! sent after the failure was known.
+//! sent after the failure was known. A single that had been told may lie beyond a bundle's window, if it ran early. The
+//! reason must then be true both without it and with it.
 
 use std::{io, ops::RangeInclusive};
 
@@ -26,6 +27,8 @@ pub(super) struct Window {
     /// The last block that is known to have been sealed before the transaction was sent, or 0.
     pub(super) sealed_height: u64,
     pub(super) positions: RangeInclusive<u64>,
+    /// The position after the last single that had been told before then, and may have run early. Otherwise 0.
+    pub(super) told_single: u64,
 }
 
 impl Judge<'_> {
@@ -103,7 +106,8 @@ impl Judge<'_> {
         let refunds =
             bundle.steps.iter().filter(|it| it.action == REFUND_TICKET && Some(it.ledger) == failure.ledger);
         for refund in refunds.filter(|refund| bundle.steps.iter().all(|it| it.from != refund.to)) {
-            let (window, paid_on) = (self.window(known, refund.ledger)?, bundle.payment_of(refund)?.ledger);
+            let (window, paid_on) =
+                (self.window(known, bundle, refund.ledger)?, bundle.payment_of(refund)?.ledger);
             if let Value::Terms(event) =
                 self.value(window.place, &Key::Event(refund.asset), *window.positions.end())
                 && event.accepts.iter().any(|it| family(it) != family(&paid_on))
@@ -130,16 +134,20 @@ impl Judge<'_> {
     }
 
     /// `None` if the states of that time are not known.
-    fn window(&self, known: &Transaction, ledger: Name) -> Option<Window> {
+    fn window(&self, known: &Transaction, bundle: &Bundle, ledger: Name) -> Option<Window> {
+        let is_single = bundle.only_ledger().is_some();
         let place = self.place(ledger)?;
         let trace = Some(&self.traces[place]).filter(|trace| trace.is_replayed)?;
         let sent_ms = self.audit.surely_before(known.sent_ms);
         let opens = self.progress[place].reached_before(sent_ms).unwrap_or(AsOf::new(0, true));
         let first =
             trace.position(opens)?.max(self.told_positions[place].reached_before(sent_ms).unwrap_or(0));
+        let told_single = self.told_singles[place].reached_before(sent_ms).unwrap_or(0);
+        // A single fails only at a cut.
+        let first = if is_single { first.max(told_single) } else { first };
         let last = trace.furthest_by(self.audit.surely_after(known.outcome_ms));
         let sealed_height = opens.height.saturating_sub((!opens.sealed).into());
-        Some(Window { place, sealed_height, positions: first..=last })
+        Some(Window { place, sealed_height, positions: first..=last, told_single })
     }
 
     /// Whether, on some state in the window, the part gets as far as the blamed step and fails there for
@@ -151,7 +159,7 @@ impl Judge<'_> {
         if !bundle.part(ledger).any(|(other, _)| other == number) {
             return Some(false);
         }
-        let window = self.window(known, ledger)?;
+        let window = self.window(known, bundle, ledger)?;
         let steps = || bundle.part(ledger).take_while(|&(other, _)| other <= number).map(|(_, step)| step);
         // An earlier step must not overflow either.
         let all_matter = matches!(reason, Reason::Overflow | Reason::OverLimit) || steps().count() > 1;
@@ -162,8 +170,8 @@ impl Judge<'_> {
         let blocks = &self.traces[window.place].blocks;
         let in_window = &blocks[blocks.partition_point(|it| it.height < window.sealed_height)..];
         let earliest_ms = || in_window.iter().map(|it| it.start_ms).min().unwrap_or(0);
-        let fails_at = |position: u64| {
-            let mut run = Run::new(|key| self.value(window.place, key, position));
+        let fails_on = |state: &dyn Fn(&Key) -> Value| {
+            let mut run = Run::new(state);
             let mut outcomes = bundle.part(ledger).map(|(other, step)| {
                 if other == number && reason == Reason::SeatTaken {
                     run.time_ms = earliest_ms();
@@ -173,7 +181,20 @@ impl Judge<'_> {
             let first = outcomes.find(|(other, reasons)| *other == number || !reasons.is_empty());
             first.is_some_and(|(other, reasons)| other == number && reasons.contains(&reason))
         };
-        Some(self.at_some_point(&window, &keys, fails_at))
+        let (&Window { place, told_single, .. }, trace) = (&window, &self.traces[window.place]);
+        let is_single = bundle.only_ledger().is_some();
+        let fails_with_early = |position| {
+            let own_end = trace.blocks[trace.block_place(told_single)].own_end;
+            let outcome_ms = self.audit.surely_after(known.outcome_ms);
+            let later =
+                keys.iter().flat_map(|key| trace.writes_sent_by(key, told_single..own_end, outcome_ms));
+            let mut ends = [told_single].into_iter().chain(later.map(|(end, ..)| end));
+            ends.any(|end| fails_on(&|key| trace.value_with_early(self.audit, place, key, [position, end])))
+        };
+        Some(self.at_some_point(&window, &keys, |position| {
+            fails_on(&|key| self.value(place, key, position))
+                && (position >= told_single || !is_single && fails_with_early(position))
+        }))
     }
 
     /// Whether, on some state in the window, every step of the blamed part succeeds, and it does not fit.
@@ -181,7 +202,7 @@ impl Judge<'_> {
         let is_first =
             |&ledger: &Name| bundle.part(ledger).next().is_some_and(|it| Some(it.0) == failure.step);
         let Some(ledger) = failure.ledger.filter(is_first) else { return Some(false) };
-        let window = self.window(known, ledger)?;
+        let window = self.window(known, bundle, ledger)?;
         let keys = bundle.part(ledger).flat_map(|(_, step)| model::keys(bundle, step)).map(|(key, _)| key);
         let keys: Vec<_> = keys.chain([Key::Size, Key::Cap]).collect();
         Some(self.at_some_point(&window, &keys, |position| {
@@ -215,7 +236,7 @@ impl Judge<'_> {
     ) -> io::Result<Option<bool>> {
         let blamed = failure.ledger.filter(|_| self.may_fail_as_held(known, bundle));
         let Some(ledger) = bundle.only_ledger().or(blamed) else { return Ok(Some(false)) };
-        let Some(window) = self.window(known, ledger) else { return Ok(None) };
+        let Some(window) = self.window(known, bundle, ledger) else { return Ok(None) };
         let is_single = bundle.only_ledger().is_some();
         let meets_rounds = !is_single && self.audit.setting.allowances.has_rounds;
         for cut in

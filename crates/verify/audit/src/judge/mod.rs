@@ -39,6 +39,8 @@ pub(crate) struct Judge<'a> {
     pub(crate) progress: &'a [Progress],
     /// The positions after the parts that were seen to land in open blocks.
     pub(crate) told_positions: &'a [Progress<u64>],
+    /// The same for the singles that may have run early.
+    pub(crate) told_singles: &'a [Progress<u64>],
     pub(crate) crowds: Crowds,
 }
 

@@ -1,6 +1,7 @@
 //! The check passes histories that keep the promises, and catches each way of breaking one.
 
 mod carts;
+mod early;
 mod excuses;
 mod false_alarms;
 mod holds;

@@ -24,7 +24,7 @@ fn checkouts(has_rounds: bool) -> (Story, BundleId) {
     (story, first)
 }
 
-const OPEN: AsOf = AsOf { height: 2, sealed: false, with_parts: true };
+const OPEN: AsOf = AsOf { with_parts: true, ..AsOf::new(2, false) };
 
 fn cash(amount: u64) -> Seen {
     Seen::State(PAY, OPEN, Fact::Balance { account: Ann.address(), amount })
@@ -62,7 +62,7 @@ fn without_rounds_an_outcome_proves_the_seal_and_a_read_is_exactly_as_of_its_poi
         false,
         &[(2200, cash(70))],
         Promise::Reads,
-        "sealed: true, with_parts: false } had been seen before",
+        "sealed: true, with_parts: false, with_singles: false } had been seen before",
     );
     assert_caught(false, &[(2050, cash(70))], Promise::Reads, "the replay has Count(100) there");
 }

@@ -60,13 +60,13 @@ pub async fn fetch(entrances: &Entrances, network: &Network, directory: &Path) -
     stream::iter(heads).map(save).buffer_unordered(LEDGERS_AT_ONCE).try_collect().await
 }
 
-/// The head once it has moved on, or else as it is.
+/// The head once it has moved on and includes all outcomes so far, or else as it is.
 async fn next_head(client: &Client, ledger: Name, patience: Duration) -> Result<Head> {
     let (first, deadline) = (client.call(GetHead { ledger }).await?, Instant::now() + patience);
     loop {
         sleep(HEAD_POLL).await;
         let head = client.call(GetHead { ledger }).await?;
-        if head.height > first.height || Instant::now() > deadline {
+        if head.height >= first.newest().max(first.height + 1) || Instant::now() > deadline {
             return Ok(head);
         }
     }

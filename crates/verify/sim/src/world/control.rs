@@ -119,6 +119,8 @@ impl World {
             let mut policy = self.plan.policy(id.group);
             if not_now_percent > 0 {
                 (policy.not_now_percent, policy.order) = (not_now_percent, Order::Reversed);
+                // So that replicas differ in this too, and a ledger changes it under load.
+                policy.singles_wait_for_cut ^= not_now_percent.is_multiple_of(3);
             }
             ledger.settings_mut().policy = Box::new(policy);
         }

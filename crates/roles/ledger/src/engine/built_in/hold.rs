@@ -32,9 +32,11 @@ impl RulesEngine {
     }
 
     fn hold_part(&mut self, part: &CheckedBundle, keys: &[Keys], may_borrow: bool) -> Holding {
-        let (effects, loans) = match run_on_keys(&*self.rules, &part.bundle, self.ledger, &self.state, keys) {
+        let verdict = run_on_keys(&*self.rules, &part.bundle, self.ledger, &self.state.for_parts(), keys);
+        let (effects, loans) = match verdict {
             Verdict::Yes(effects) => {
-                match self.head.growing().1.take(&self.state, &effects) {
+                let room = self.head.growing().1.take(&self.state.for_parts(), &effects);
+                match room {
                     Ok(()) => self.state.holds.hold(&effects),
                     Err(Halt::No(_)) => return Holding::StateFull,
                     Err(Halt::Depends) => return Holding::MayNotFit,
@@ -47,6 +49,7 @@ impl RulesEngine {
             },
             Verdict::Depends(_) | Verdict::No(_) => return Holding::NotNow,
         };
+        self.note_held(&effects);
         let lenders = Loan::lenders(&loans);
         self.head.growing().0.push(HeldPart {
             decision: Decision::Open,
@@ -60,8 +63,8 @@ impl RulesEngine {
     fn borrow(&mut self, part: &CheckedBundle) -> Option<(Effects, Vec<Loan>)> {
         let (parts, room) = self.head.growing();
         parts[self.credits.parts()..].iter().for_each(|earlier| self.credits.add(&earlier.effects));
-        let chained = self.credits.run(&*self.rules, &part.bundle, self.ledger, &self.state)?;
-        room.take(&self.state, &chained.effects).ok()?;
+        let chained = self.credits.run(&*self.rules, &part.bundle, self.ledger, &self.state.for_parts())?;
+        room.take(&self.state.for_parts(), &chained.effects).ok()?;
         self.state.holds.hold(&chained.held());
         Some((chained.effects, self.credits.lend(&chained.shortfalls)))
     }

@@ -10,7 +10,11 @@ use sb_group::FIRST_FREE_STREAM;
 use sb_protocol::{BundleId, Hash, Hasher, sabotage::Bug, wire};
 use sb_store::{Store, StoreError, StreamId, Table};
 
-use super::references::{Remembered, Sweep};
+use super::{
+    early::Traces,
+    references::{Remembered, Sweep},
+};
+use crate::engine::EarlyShown;
 
 /// The settled values, as [`State`] without any holds. What is empty is not stored.
 pub(super) struct Values {
@@ -142,6 +146,8 @@ impl State for Values {
 pub(super) struct HeldState {
     pub(super) values: Values,
     pub(super) holds: Holds,
+    /// The values include the early singles. Only parts need these.
+    pub(super) traces: Traces,
 }
 
 impl State for HeldState {
@@ -151,6 +157,13 @@ impl State for HeldState {
 
     fn cell(&self, key: &Key) -> CellView {
         self.holds.over(&self.values).cell(key)
+    }
+}
+
+impl HeldState {
+    /// The state on which a part must succeed.
+    pub(super) fn for_parts(&self) -> impl SizedState {
+        self.traces.over(self, EarlyShown::AsHolds)
     }
 }
 

@@ -1,5 +1,7 @@
 //! When to cut: once a slot, whatever the time does. Deadlines are uptimes, so that no step of the time moves them.
 
+use sb_protocol::format::since;
+
 use crate::{LedgerCommand, leader::Context};
 
 /// The promise to singles.
@@ -109,10 +111,19 @@ impl Cadence {
         let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
         let slack_ms = SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms;
         let in_time_from_ms = (cx.start_ms(slot + 1) + slack_ms).saturating_sub(SINGLE_WITHIN_MS);
+        let max_singles = cx.settings.policy.block_size().singles;
+        let runs_early = cx.format() >= since::EARLY_SINGLES
+            && cx.round_ms() > 0
+            && cx.core().engine().has_early_singles()
+            && cx.settings.policy.runs_singles_early();
+        let max_early = if runs_early { max_singles } else { 0 };
+        if max_early != cx.core().max_early_singles() {
+            cx.propose(LedgerCommand::AllowEarly { max_singles: max_early });
+        }
         cx.propose_landing(LedgerCommand::Cut {
             height,
             slot,
-            max_singles: cx.settings.policy.block_size().singles,
+            max_singles,
             patient_from_ms: in_time_from_ms.max(resent_until_ms),
             outside_time: cx.outside_time_for_cut(&mut self.was_unwitnessed),
         });

@@ -55,7 +55,9 @@ pub(super) fn review(
         let bundle = staging.find(chain, group, id).filter(|_| !is_behind && !id.is_expired_at(earliest_ms));
         let veto = bundle.map_or(Some(Veto::NotNow), |bundle| {
             let veto = settings.policy.review(ledger, link.whole(), bundle);
-            veto.or_else(|| review_refunds(network, ledger, &bundle.bundle, |key| chain.views(&[key]).pop()))
+            veto.or_else(|| {
+                review_refunds(network, ledger, &bundle.bundle, |key| chain.views_in_chain(&[key]).pop())
+            })
         });
         match veto {
             Some(veto) => vetoes.push((index, veto)),

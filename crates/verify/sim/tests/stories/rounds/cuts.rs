@@ -54,7 +54,7 @@ fn a_read_after_an_outcome_shows_it_though_its_ledger_lacks_the_decision() {
 /// The decision reaches the ledger 100 ms after the cut. The singles are too old by then to wait for another.
 #[test]
 fn a_single_that_meets_a_round_at_the_cut_waits_for_it_and_no_other_does() {
-    let mut scene = Scene::new(0);
+    let mut scene = Scene::without_early_singles(0);
     let cut_ms = scene.story.now_ms() + 900;
     let (rival, other) = (scene.pay(1, BALANCE, &[CASH]), scene.pay(2, 1, &[CASH]));
     scene.story.lose(move |now_ms, _, to, message| {
@@ -100,7 +100,7 @@ fn no_round_and_no_read_comes_before_the_singles_that_wait() {
 
 #[test]
 fn a_checkout_waits_for_the_top_up_before_it_and_no_other_loser_waits() {
-    let mut scene = Scene::new(0);
+    let mut scene = Scene::without_early_singles(0);
     let top_up = Step::transfer(CASH, Story::user(2).address(), Story::user(1).address(), 50);
     let signed = scene.story.sign(&Story::user(2), 60, vec![top_up]);
     let top_up = scene.auditor.send(&mut scene.story, signed);

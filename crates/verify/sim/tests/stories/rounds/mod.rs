@@ -2,10 +2,12 @@
 
 mod changes;
 mod cuts;
+mod early;
 mod late_messages;
 mod steps;
 
 use sb_client::api::{GetBlock, GetHead, GetPart, GetReceipt};
+use sb_ledger::StandardPolicy;
 use sb_protocol::{Block, BundleId, Name, Network, PartStatus, Status, Step};
 use sb_sim::{Auditor, Story};
 
@@ -34,6 +36,23 @@ impl Scene {
         let mut story = Story::start_with_rounds(seed, network, genesis(USERS, BALANCE), ROUND_MS);
         story.wait_until_slot_age(100);
         Self { story, auditor: Auditor::default(), sent: Vec::new() }
+    }
+
+    /// The same, but all singles on cash wait for the cut.
+    fn without_early_singles(seed: u64) -> Self {
+        let mut scene = Self::new(seed);
+        scene.end_early_singles();
+        scene.story.wait_ms(1000);
+        scene
+    }
+
+    fn end_early_singles(&mut self) {
+        for id in self.story.members(CASH) {
+            self.story.change_policy(
+                id,
+                StandardPolicy { singles_wait_for_cut: true, ..StandardPolicy::default() },
+            );
+        }
     }
 
     /// Sends a transaction, and lets no time pass.

@@ -118,11 +118,9 @@ fn singles_and_later_blocks_go_on_while_the_whole_builder_group_is_down() {
         kill(&mut scene.story, &[BUILDER]);
         for ledger in [CASH, FEES] {
             let single = scene.pay(4, 1, &[ledger]);
-            scene.applied_within(single, 1000 + PROMPT_MS);
+            let height = scene.applied_within(single, 1000 + PROMPT_MS);
+            assert_eq!(scene.block(ledger, height).own[0].id, single);
         }
-        scene.story.wait_ms(1000);
-        let height = scene.sealed_height(CASH);
-        scene.block(CASH, height);
         boot(&mut scene.story, &[BUILDER]);
     });
 }

@@ -1,0 +1,141 @@
+//! What the early singles have done to each key since the cut. The values already show them.
+
+use bytes::Bytes;
+use sb_execution::{
+    Authority, CellView, Effect, Effects, Holds, Key, MAX_CELL_BYTES, Range, State,
+    kinds::Marketplace,
+    size::{COUNTER_BYTES, SizedState, cell_bytes},
+};
+use sb_protocol::sabotage::Bug;
+use serde::{Deserialize, Serialize};
+
+use crate::{engine::EarlyShown, state::IndexMap};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Traces {
+    counters: IndexMap<Key, Swing>,
+    /// Each that they have read or written, with its value before the first of them.
+    cells: IndexMap<Key, Bytes>,
+}
+
+/// How a counter has moved. Parts shift all of its way alike, so this is relative to its present value.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Swing {
+    /// How much more it has than without the singles.
+    net: i64,
+    /// How far it has been below its present value, and above it.
+    below: u64,
+    above: u64,
+    /// Whether a single has relied on a ceiling of its rules.
+    is_capped: bool,
+}
+
+impl Traces {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.counters.is_empty() && self.cells.is_empty()
+    }
+
+    /// Call it before the `effects` are applied to the `values`.
+    pub(super) fn add(&mut self, values: &impl State, effects: &Effects, capped: &[Key]) {
+        for (key, effect) in effects {
+            if let &Effect::Add(delta) = effect {
+                let Swing { net, below, above, is_capped } = self.counters.entry(*key).or_default();
+                (*below, *above) = (below.saturating_add_signed(delta), above.saturating_add_signed(-delta));
+                (*net, *is_capped) = (*net + delta, *is_capped || capped.contains(key));
+            } else {
+                self.cells.entry(*key).or_insert_with(|| values.cell(key).value);
+            }
+        }
+    }
+
+    /// Keeps room for twice what this slot has brought.
+    pub(super) fn clear(&mut self) {
+        self.counters.shrink_to(2 * self.counters.len());
+        self.counters.clear();
+        self.cells = IndexMap::default();
+    }
+
+    /// How far the state's size may be from the present one, at any point of the chain from here to the last early single.
+    pub(super) fn unsure_bytes(&self) -> u64 {
+        self.counters.len() as u64 * COUNTER_BYTES
+            + self.cells.len() as u64 * cell_bytes(&[0; MAX_CELL_BYTES])
+    }
+
+    /// The `present` state, with the early singles as they are to be `shown`.
+    pub(crate) fn over<'a, S: SizedState>(
+        &'a self,
+        present: &'a S,
+        shown: EarlyShown,
+    ) -> impl SizedState + 'a {
+        Traced { traces: self, present, shown }
+    }
+
+    pub(super) fn over_counter(&self, key: &Key, present: Range, shown: EarlyShown) -> Range {
+        let Some(&Swing { net, below, above, is_capped }) = self.counters.get(key) else { return present };
+        let undone = |value: u64| value.saturating_add_signed(-net);
+        let low = match shown {
+            EarlyShown::Undone => undone(present.low),
+            _ if Bug::SpendEarlyCredit.is_planted() => present.low,
+            _ => present.low.saturating_sub(below),
+        };
+        let high = match shown {
+            _ if Bug::FailByEarlyDebit.is_planted() && net < 0 => present.high,
+            EarlyShown::Undone => undone(present.high),
+            EarlyShown::InTheWay if !is_capped => undone(present.high),
+            _ => present.high + above,
+        };
+        Range { low: low.min(high), high }
+    }
+}
+
+struct Traced<'a, S> {
+    traces: &'a Traces,
+    present: &'a S,
+    shown: EarlyShown,
+}
+
+impl<S: SizedState> State for Traced<'_, S> {
+    fn counter(&self, key: &Key) -> Range {
+        self.traces.over_counter(key, self.present.counter(key), self.shown)
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        let mut cell = self.present.cell(key);
+        let is_undone = self.shown == EarlyShown::Undone;
+        let Some(before) = self.traces.cells.get(key).filter(|_| !Bug::PartsIgnoreEarlyCells.is_planted())
+        else {
+            cell.open_read |= !is_undone && *key == Authority::cap() && !self.traces.is_empty();
+            return cell;
+        };
+        // A part may since have taken the last of the items that the listing had before.
+        let left =
+            |listed| self.traces.over_counter(&listed, self.settled().counter(&listed), EarlyShown::Undone);
+        let is_gone = Marketplace::counter_of(key).is_some_and(|listed| left(listed).high == 0);
+        let present = std::mem::replace(&mut cell.value, if is_gone { Bytes::new() } else { before.clone() });
+        if !is_undone {
+            cell.open_read = true;
+            if present != cell.value {
+                cell.open_write = Some(present);
+            }
+        }
+        cell
+    }
+}
+
+impl<S: SizedState> SizedState for Traced<'_, S> {
+    fn settled(&self) -> &dyn State {
+        self.present.settled()
+    }
+
+    fn settled_bytes(&self) -> u64 {
+        self.present.settled_bytes()
+    }
+
+    fn unsure_bytes(&self) -> u64 {
+        self.traces.unsure_bytes()
+    }
+
+    fn holds(&self) -> &Holds {
+        self.present.holds()
+    }
+}
