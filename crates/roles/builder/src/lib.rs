@@ -26,7 +26,6 @@ mod ancestry;
 mod leader;
 mod link;
 mod state;
-mod turns;
 
 use std::sync::Arc;
 

@@ -22,6 +22,9 @@ use crate::{
     time::{leader::LeaderClock, outside::Readings},
 };
 
+/// Freeing fewer bundles takes less time than waking a worker.
+const MIN_DISCARDED_BUNDLES: usize = 256;
+
 /// What the leader of one kind of group does, beyond saving bundles and telling their statuses.
 #[allow(unused_variables, reason = "a role overrides what it needs")]
 pub trait Leader: Sized {
@@ -403,8 +406,11 @@ impl<L: Leader> Context<'_, L> {
         true
     }
 
-    /// Has a worker free `value`. That is worth its wake only for some hundred allocations.
-    pub fn discard(&mut self, value: impl Send + 'static) {
+    /// Frees `value`, which holds so many `bundles`. If they are many, a worker does that.
+    pub fn discard(&mut self, bundles: usize, value: impl Send + 'static) {
+        if bundles < MIN_DISCARDED_BUNDLES {
+            return;
+        }
         let job = move || {
             drop(value);
             Box::new(Discarded) as _

@@ -34,7 +34,8 @@ impl<L: Leader> Leadership<L> {
                 cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));
             }
             let now_ms = cx.host.uptime_ms();
-            self.copies.forget_old(now_ms);
+            let forgotten = self.copies.forget_old(now_ms);
+            cx.discard(forgotten.len(), forgotten);
             // It also comes off the life of what this lead has saved so far, which matters if witnesses are ahead.
             let unlogged_ms = mem::take(&mut self.unlogged_ms);
             let unlogged_ms = if cx.are_gateways_ahead() { 0 } else { unlogged_ms };

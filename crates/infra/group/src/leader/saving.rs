@@ -136,11 +136,13 @@ impl<L: Leader> Leadership<L> {
             lacks_room || cx.replica.is_congested() || !self.saving.has_room(gateway, gateway.into(), 1);
         let refused_by = is_full.then_some(Rule::Space).or(refused_by);
         let (mut terms, mut taken) = (Vec::with_capacity(bundles.len()), 0);
-        bundles.retain(|signed @ SignedBundle { bundle, signatures, .. }| {
+        // In this short loop the processor waits for the memory of many at once.
+        let mut known = Vec::from_iter(bundles.iter().map(|it| self.copies.passed(it))).into_iter();
+        bundles.retain(|SignedBundle { bundle, signatures, .. }| {
             let within_ms = within_ms.get(terms.len());
             let last_cut_ms = within_ms.map_or(u64::MAX, |&ms| arrived_ms + u64::from(ms));
             let (sender, saving) = (senders.get(terms.len()).copied(), self.saving.held() + taken);
-            let known = self.copies.passed(signed);
+            let known = known.next().flatten();
             let room = if !is_full && known.as_ref().is_some_and(|it| cx.core().pending(&it.id).is_some()) {
                 Ok(())
             } else if let Some(rule) = refused_by.or_else(|| {

@@ -81,6 +81,7 @@ impl<L: Leader> Leadership<L> {
         // A follower that is further on may know an id that is unknown here, so only a read can afford to ask about those.
         let matters = |it: &Status| it.is_final() || *it == Status::Unknown && retry.is_some();
         let (mut known, mut checked, mut found) = (Vec::with_capacity(ids.len()), Vec::new(), Vec::new());
+        cx.resources.responder.warm(if watch { &ids } else { &[] });
         for id in &ids {
             if outcomes.first().is_some_and(|(first, _)| first == id) {
                 known.push(outcomes.split_off_first().map(|&(_, status)| status));

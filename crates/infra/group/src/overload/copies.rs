@@ -31,18 +31,25 @@ impl Copies {
         self.passed.hasher().hash_one((bundle, signatures))
     }
 
+    /// One that need not read the steps. Whatever is found by it must be compared.
+    fn quick_key(&self, bundle: &Bundle, signatures: &[Signature]) -> u64 {
+        signatures
+            .first()
+            .map_or_else(|| self.key(bundle, signatures), |it| self.passed.hasher().hash_one(it))
+    }
+
     /// Notes that a transaction which came at `arrived_ms` has passed its check.
     pub(crate) fn note_passed(&mut self, checked: &Arc<CheckedBundle>, arrived_ms: u64, now_ms: u64) {
         if now_ms >= arrived_ms + SLOW_MS && self.passed.len() < MAX_KEPT {
             self.passed
-                .entry(self.key(&checked.bundle, &checked.signatures))
+                .entry(self.quick_key(&checked.bundle, &checked.signatures))
                 .or_insert_with(|| (checked.clone(), now_ms));
         }
     }
 
     /// What the check of `signed` would give, if the very same has passed one.
     pub(crate) fn passed(&self, signed: &SignedBundle) -> Option<Arc<CheckedBundle>> {
-        let key = (!self.passed.is_empty()).then(|| self.key(&signed.bundle, &signed.signatures))?;
+        let key = (!self.passed.is_empty()).then(|| self.quick_key(&signed.bundle, &signed.signatures))?;
         let (known, _) = self.passed.get(&key)?;
         (known.bundle == signed.bundle && known.signatures == signed.signatures).then(|| known.clone())
     }
@@ -61,8 +68,10 @@ impl Copies {
                 .is_some_and(|&refused_ms| arrived_ms < refused_ms + QUEUE_RETRY_AFTER_MS)
     }
 
-    pub(crate) fn forget_old(&mut self, now_ms: u64) {
-        self.passed.retain(|_, (_, at_ms)| now_ms < *at_ms + KEPT_MS);
+    /// Returns the transactions that it has forgotten, which may be many to free.
+    pub(crate) fn forget_old(&mut self, now_ms: u64) -> Vec<Arc<CheckedBundle>> {
         self.late_ms.retain(|_, at_ms| now_ms < *at_ms + KEPT_MS);
+        let old = self.passed.extract_if(|_, (_, at_ms)| now_ms >= *at_ms + KEPT_MS);
+        old.map(|(_, (checked, _))| checked).collect()
     }
 }

@@ -130,3 +130,7 @@ impl Row {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "rows_tests.rs"]
+mod tests;

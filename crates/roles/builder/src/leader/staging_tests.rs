@@ -2,10 +2,11 @@ use sb_protocol::{Address, BuilderInfo, Bundle, GroupKey, LedgerInfo, Salt, Step
 
 use super::*;
 
-const LEDGERS: [Name; 4] = [Name::new("hub"), Name::new("up"), Name::new("down-0"), Name::new("down-1")];
+pub(crate) const LEDGERS: [Name; 4] =
+    [Name::new("hub"), Name::new("up"), Name::new("down-0"), Name::new("down-1")];
 
 /// With so many builder groups that each one's share is small.
-fn network() -> Network {
+pub(crate) fn network() -> Network {
     let key = GroupKey::from_secret([1; 32]).public();
     let builder = BuilderInfo { name: Name::new("builder-0"), key, members: vec![0], from_expiry_s: 0 };
     Network {

@@ -1,16 +1,34 @@
 //! The pending bundles, by turn.
 
-use std::{collections::BTreeMap, hint::black_box, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    hint::black_box,
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
 
-use sb_group::Deadline;
+use sb_group::{Deadline, Turns};
 use sb_protocol::{BundleId, CheckedBundle, sabotage::Bug};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-use crate::turns::Turns;
-
 /// By turn: the order of arrival, but that a second miss, or as many *not now* as there are builder groups, sends a bundle
 /// to the back. It is stored as a map by turn, and then the next turn.
-pub(super) type Line = Turns<Pending>;
+#[derive(Clone, Default)]
+pub(super) struct Line(Turns<Pending>);
+
+impl Deref for Line {
+    type Target = Turns<Pending>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl DerefMut for Line {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.0
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Pending {

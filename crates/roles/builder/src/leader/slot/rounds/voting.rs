@@ -17,9 +17,6 @@ use crate::{
     link::whole_number,
 };
 
-/// A worker frees the draft of a round with so many bundles.
-const MIN_DISCARDED_BUNDLES: usize = 256;
-
 /// How far the wait for votes has come.
 #[derive(Clone, Copy)]
 enum Wait {
@@ -295,8 +292,6 @@ impl Slot {
             self.end_last_tries(world, number, &round.draft);
         }
         // It has the last references to the bundles that have ended.
-        if round.draft.bundles.len() >= MIN_DISCARDED_BUNDLES {
-            world.cx.discard(round.draft);
-        }
+        world.cx.discard(round.draft.bundles.len(), round.draft);
     }
 }

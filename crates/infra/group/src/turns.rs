@@ -18,9 +18,12 @@ const SPARE_GAPS: usize = 1024;
 /// So many are moved for each new one, so that no call takes long.
 const MOVED_AT_ONCE: usize = 4;
 
+/// Room for more records than this is given back once a backlog has gone.
+const ROOM_KEPT: usize = 1 << 17;
+
 /// Each record has a *turn*, which is never given twice.
 #[derive(Clone)]
-pub(crate) struct Turns<T> {
+pub struct Turns<T> {
     /// Those that most of their neighbours have left. All are before `first_recent`.
     stragglers: BTreeMap<u64, (BundleId, T)>,
     first_recent: u64,
@@ -41,17 +44,23 @@ impl<T> Default for Turns<T> {
 }
 
 impl<T> Turns<T> {
-    pub(crate) fn len(&self) -> usize {
+    /// How many records it has.
+    pub fn len(&self) -> usize {
         self.index.len() - self.stale.len()
     }
 
+    /// Whether it has none.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     /// The turn that the next record gets.
-    pub(crate) fn next_turn(&self) -> u64 {
+    pub fn next_turn(&self) -> u64 {
         self.first_recent + self.recent.len() as u64
     }
 
     /// Gives no record a turn before this one, which is not before the next.
-    pub(crate) fn skip_to(&mut self, turn: u64) {
+    pub fn skip_to(&mut self, turn: u64) {
         assert!(turn >= self.next_turn(), "no turn is given twice");
         if turn > self.next_turn() {
             (0..self.recent.len()).for_each(|_| self.move_oldest());
@@ -60,7 +69,7 @@ impl<T> Turns<T> {
     }
 
     /// Adds the record of an `id` that has none, and returns its turn.
-    pub(crate) fn push(&mut self, id: BundleId, record: T) -> u64 {
+    pub fn push(&mut self, id: BundleId, record: T) -> u64 {
         for _ in 0..MOVED_AT_ONCE {
             if self.recent.len() > 2 * (self.len() - self.stragglers.len()) + SPARE_GAPS {
                 self.move_oldest();
@@ -78,7 +87,7 @@ impl<T> Turns<T> {
     }
 
     /// Takes out the record with this `turn`.
-    pub(crate) fn remove(&mut self, turn: u64) -> Option<T> {
+    pub fn remove(&mut self, turn: u64) -> Option<T> {
         let (id, record) = match turn.checked_sub(self.first_recent) {
             Some(place) => self.recent.get_mut(place as usize)?.take(),
             None => self.stragglers.remove(&turn),
@@ -89,6 +98,10 @@ impl<T> Turns<T> {
             for (hash, turn) in self.stale.drain(..) {
                 self.index.find_entry(hash, |it| it.1 == turn).expect("each record is in the index").remove();
             }
+            if self.index.capacity() > ROOM_KEPT.max(16 * self.index.len()) {
+                self.index.shrink_to(2 * self.index.len(), |it| it.0);
+                self.recent.shrink_to(2 * self.recent.len());
+            }
         }
         while self.recent.pop_front_if(|it| it.is_none()).is_some() {
             self.first_recent += 1;
@@ -96,8 +109,13 @@ impl<T> Turns<T> {
         Some(record)
     }
 
+    /// Takes out the record of `id`.
+    pub fn take(&mut self, id: &BundleId) -> Option<T> {
+        self.remove(self.turn(id)?)
+    }
+
     /// Makes it quicker to add or to find these few `ids`, as [`CheckedBundle::warm`] does.
-    pub(crate) fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
+    pub fn warm<'a>(&self, ids: impl Iterator<Item = &'a BundleId>) {
         self.warm_hashes(ids.map(|id| self.hasher.hash_one(id)));
     }
 
@@ -107,15 +125,16 @@ impl<T> Turns<T> {
 
     /// The record with this `turn`, and its id.
     #[inline]
-    pub(crate) fn at(&self, turn: u64) -> Option<&(BundleId, T)> {
+    pub fn at(&self, turn: u64) -> Option<&(BundleId, T)> {
         match turn.checked_sub(self.first_recent) {
             Some(place) => self.recent.get(place as usize)?.as_ref(),
             None => self.stragglers.get(&turn),
         }
     }
 
+    /// The same record, to change.
     #[inline]
-    pub(crate) fn at_mut(&mut self, turn: u64) -> Option<&mut T> {
+    pub fn at_mut(&mut self, turn: u64) -> Option<&mut T> {
         let record = match turn.checked_sub(self.first_recent) {
             Some(place) => self.recent.get_mut(place as usize)?.as_mut(),
             None => self.stragglers.get_mut(&turn),
@@ -124,7 +143,7 @@ impl<T> Turns<T> {
     }
 
     /// The turn of `id`.
-    pub(crate) fn turn(&self, id: &BundleId) -> Option<u64> {
+    pub fn turn(&self, id: &BundleId) -> Option<u64> {
         let has_it = |&turn: &u64| self.at(turn).is_some_and(|it| it.0 == *id);
         let last = self.last_found.get();
         let turn = [last, last + 1].into_iter().filter(|&it| it >= self.first_recent).find(has_it).or_else(
@@ -137,16 +156,18 @@ impl<T> Turns<T> {
         Some(turn)
     }
 
-    pub(crate) fn get(&self, id: &BundleId) -> Option<&T> {
+    /// The record of `id`.
+    pub fn get(&self, id: &BundleId) -> Option<&T> {
         Some(&self.at(self.turn(id)?)?.1)
     }
 
-    pub(crate) fn get_mut(&mut self, id: &BundleId) -> Option<&mut T> {
+    /// The same, to change.
+    pub fn get_mut(&mut self, id: &BundleId) -> Option<&mut T> {
         self.at_mut(self.turn(id)?)
     }
 
     /// The records from this `turn` on, each with its turn and its id.
-    pub(crate) fn from(&self, turn: u64) -> impl Iterator<Item = (u64, &BundleId, &T)> + Clone {
+    pub fn from(&self, turn: u64) -> impl Iterator<Item = (u64, &BundleId, &T)> + Clone {
         let first = turn.clamp(self.first_recent, self.next_turn());
         let recent = (first..).zip(self.recent.range((first - self.first_recent) as usize..));
         let recent = recent.filter_map(|(turn, it)| Some((turn, it.as_ref()?)));
@@ -154,7 +175,8 @@ impl<T> Turns<T> {
         stragglers.chain(recent).map(|(turn, (id, record))| (turn, id, record))
     }
 
-    pub(crate) fn records_mut(&mut self) -> impl Iterator<Item = &mut T> {
+    /// All the records, to change.
+    pub fn records_mut(&mut self) -> impl Iterator<Item = &mut T> {
         self.stragglers.values_mut().chain(self.recent.iter_mut().flatten()).map(|it| &mut it.1)
     }
 }
