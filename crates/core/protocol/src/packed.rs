@@ -22,6 +22,9 @@ pub const USUAL_BUNDLE_BYTES: usize = 180;
 /// A list of what has been spelled out begins anew at this length, so that it stays in the processor's cache.
 const MAX_KNOWN: usize = 8192;
 
+/// So many are searched faster than one is hashed. Shapes are seldom more.
+const FEW_KNOWN: usize = 6;
+
 /// An id begins with its expiry and its home. The rest is a hash.
 const ID_HASH_AT: usize = 6;
 
@@ -114,7 +117,8 @@ impl<T> Default for Written<T> {
 impl<T: Repeated> Written<T> {
     #[inline]
     fn write(&mut self, bytes: &mut Vec<u8>, value: T) {
-        match self.0.insert_full(value) {
+        let among_few = (self.0.len() <= FEW_KNOWN).then(|| self.0.iter().position(|it| *it == value));
+        match among_few.flatten().map_or_else(|| self.0.insert_full(value), |place| (place, false)) {
             (place, false) => wire::encode_onto(bytes, &(self.0.len() - place)),
             (_, true) => {
                 bytes.push(0);

@@ -95,6 +95,6 @@ pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> 
         host,
         disk,
         ServerConfig { replica, file, seal_check, key },
-        (setup, LedgerSettings { rulebook, policy }),
+        (setup, LedgerSettings { ledger, rulebook, policy }),
     )
 }

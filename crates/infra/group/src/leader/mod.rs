@@ -2,6 +2,7 @@
 
 pub(crate) mod checker;
 pub(crate) mod context;
+mod decisions;
 mod helpers;
 mod housekeeping;
 mod pulses;
@@ -14,7 +15,7 @@ use sb_host::Point;
 use sb_protocol::BundleId;
 use sb_replica::{Barrier, ProposalId};
 
-use self::{housekeeping::TIDY_OFFSET_MS, pulses::NextPulse, saving::Save};
+use self::{decisions::Decisions, housekeeping::TIDY_OFFSET_MS, pulses::NextPulse, saving::Save};
 use crate::{
     BUNDLE_LOG, Call, Context, Leader, Pulse, Request, Response, RoleState, Rule, RuleCounts, Space, Trouble,
     history::room::Lack,
@@ -55,8 +56,7 @@ pub(crate) struct Leadership<L> {
     /// The weight that has been taken in, and is not yet in the core, by gateway.
     saving: Space<u16>,
     flushed_ms: u64,
-    /// When it last logged a builder's decision.
-    decided_ms: Option<u64>,
+    decisions: Decisions,
     awaited: VecDeque<(ProposalId, Awaited)>,
     unconfirmed: VecDeque<(Barrier, Call, Request)>,
     /// Other groups' reads, which go on to wait for the archives even if gateways' do not.
@@ -91,7 +91,7 @@ impl<L: Leader> Leadership<L> {
             second_checks: SecondCheckBudget::default(),
             saving: Space::new(MAX_SAVING_WEIGHT, 0),
             flushed_ms: 0,
-            decided_ms: None,
+            decisions: Decisions::default(),
             awaited: VecDeque::new(),
             unconfirmed: VecDeque::new(),
             unprotected: VecDeque::new(),

@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
-    sync::Arc,
 };
 
 use sb_host::Point;
@@ -33,9 +32,6 @@ const LINGER_MS: u64 = 4;
 /// Slow checks show a machine that is short of processors, where small entries would take what the checks need. So an
 /// entry then waits for half of the time that they take, up to this.
 const MAX_LINGER_MS: u64 = 50;
-
-/// While rounds come, an entry waits for up to this long to share the write of the next decision.
-const AWAIT_DECISION_MS: u64 = 16;
 
 /// Why a batch of signatures is being checked.
 pub(crate) enum Checking {
@@ -190,9 +186,10 @@ impl<L: Leader> Leadership<L> {
             Checking::ForRole(call) => return self.role.checked(cx, call, checked),
         };
         let Checked { verdicts, sheets } = checked;
+        cx.statuses().warm(verdicts.iter().flatten().map(|it| &it.id));
         self.gathered.sheets.extend(sheets.iter().cloned());
-        let rows = sheets.iter().flat_map(|sheet| (0..sheet.bundles().len()).map(move |row| (&**sheet, row)));
-        let mut rows = rows.peekable();
+        self.gathered.bundles.reserve(verdicts.len());
+        let mut row_of = Sheet::finder(&sheets);
         let limits @ SavingLimits { next_cut_ms, .. } = cx.saving_limits();
         let (mut checked, checked_ms) = (verdicts.into_iter(), cx.host.uptime_ms());
         let mut unfit = BTreeMap::new();
@@ -202,7 +199,7 @@ impl<L: Leader> Leadership<L> {
             let Terms { sender, known, .. } = terms;
             let bundle =
                 known.map_or_else(|| checked.next().expect("a verdict for each that was checked"), Ok)?;
-            let row = rows.next_if(|&(sheet, row)| Arc::ptr_eq(&sheet.bundles()[row], &bundle));
+            let row = row_of(&bundle);
             self.copies.note_passed(&bundle, arrived_ms, checked_ms);
             if !cx.is_home(&bundle.id) {
                 // The gateway has yet to hear of a new builder group, or that is only announced.
@@ -267,8 +264,7 @@ impl<L: Leader> Leadership<L> {
         // Each caller comes to this ledger at another moment of its sweep.
         let linger_ms =
             linger_ms.max(if cx.saves_singles() { cx.network.sweep_ms().min(gap_ms / 4) } else { 0 });
-        let awaits_decision = self.decided_ms.is_some_and(|it| since_ms < it + 2 * cx.round_ms());
-        let linger_ms = linger_ms.max(if awaits_decision { AWAIT_DECISION_MS.min(gap_ms) } else { 0 });
+        let linger_ms = linger_ms.max(self.decisions.worth_waiting_ms(since_ms).min(gap_ms));
         let due_ms = (self.flushed_ms + gap_ms).max(since_ms + linger_ms);
         let due_ms = due_ms.min(self.gathered.by_ms.unwrap_or(u64::MAX));
         if cx.host.uptime_ms() < due_ms {
@@ -281,9 +277,11 @@ impl<L: Leader> Leadership<L> {
     /// A ledger has just logged a builder's decision. The singles that have gathered go with it, since a commit's messages
     /// and fsyncs cost more than a hundred singles. Just then they hold up no vote, and meet the fewest holds.
     pub(super) fn share_decisions_write(&mut self, cx: &mut Context<L>) {
-        self.decided_ms = Some(cx.host.uptime_ms());
-        if cx.round_ms() > 0 && !self.gathered.calls.is_empty() {
-            self.flush(cx);
+        if cx.round_ms() > 0 {
+            self.decisions.note(cx.host.uptime_ms(), cx.round_ms());
+            if !self.gathered.calls.is_empty() {
+                self.flush(cx);
+            }
         }
     }
 

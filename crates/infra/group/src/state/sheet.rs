@@ -57,6 +57,15 @@ impl Sheet {
         Some(self.rows.get()?.downcast_ref().expect("a role has one type of rows"))
     }
 
+    /// Finds each bundle's sheet and row, if it has one. It must be asked for all the rows of `sheets`, in their order.
+    pub fn finder<'a>(
+        sheets: &'a [Arc<Self>],
+    ) -> impl FnMut(&Arc<CheckedBundle>) -> Option<(&'a Self, usize)> {
+        let rows = sheets.iter().flat_map(|sheet| (0..sheet.bundles().len()).map(move |row| (&**sheet, row)));
+        let mut rows = rows.peekable();
+        move |bundle| rows.next_if(|&(sheet, row)| Arc::ptr_eq(&sheet.bundles()[row], bundle))
+    }
+
     /// Sheets whose rows are just these `bundles`, in this order.
     ///
     /// Those that workers have `made` must be in the same order. Each is used if all its rows come together, and the

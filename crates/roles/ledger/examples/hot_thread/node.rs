@@ -34,6 +34,7 @@ impl Node {
         let (disk, mut machine) = (Arc::new(MemoryDisk::new()), MemoryHost::new(START_MS));
         // The checks are not measured, so they may as well be quick.
         machine.signature_code = SignatureCode::new(true);
+        machine.format = Format::newest().number;
         sb_replica::found(&*disk, &replica).expect("a disk in memory");
         let config = LedgerConfig {
             replica,
@@ -105,6 +106,9 @@ impl Node {
         for Sent { to, bytes, .. } in mem::take(&mut self.machine.sent) {
             match wire::decode(&bytes) {
                 Ok(Message::Notice { outcomes, .. }) => self.outcomes.extend(outcomes.iter().map(|it| it.1)),
+                Ok(Message::Answer { response: Response::Saved(saved), .. }) => {
+                    self.outcomes.extend(saved.iter().flatten().map(|it| it.1).filter(|it| it.is_final()));
+                }
                 Ok(Message::Answer { serial, response, .. }) if serial == self.serial => {
                     answer = Some(response)
                 }

@@ -4,7 +4,7 @@
 use std::{mem, ops::Add};
 
 use hashbrown::HashSet;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Load};
+use sb_protocol::{Bundle, BundleId, CheckedBundle, Load, Status};
 
 use super::{Context, nonces::Nonces};
 
@@ -144,6 +144,13 @@ impl Admission {
     pub(super) fn take(&mut self, cx: &Context, single: &CheckedBundle) {
         self.ids.insert(single.id);
         self.gathered = self.gathered + Singles::of(cx, single);
+    }
+
+    /// The chain knows these now. Where singles run early, that keeps the set small enough for the processor's cache.
+    pub(super) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
+        if !self.ids.is_empty() {
+            outcomes.iter().for_each(|(id, _)| _ = self.ids.remove(id));
+        }
     }
 
     pub(super) fn flush(&mut self, is_cutting: bool) {

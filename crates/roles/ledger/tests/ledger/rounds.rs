@@ -471,7 +471,9 @@ fn singles_wait_briefly_for_a_decision_and_share_its_write() {
     let round = net.round(0, &[&first]);
     net.decide(&round, &[Committed]);
     let round = net.round(1, &[&second]);
+    // The next decision is due 10 ms after each single comes.
     let send = |net: &mut Net| {
+        net.wait_ms(30);
         let bundles = vec![net.sign(&ALICE, pay(&ALICE, 1)).to_signed()];
         let save = Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() };
         let asked = net.send(gateway(), CASH, save);
@@ -483,7 +485,6 @@ fn singles_wait_briefly_for_a_decision_and_share_its_write() {
     let shared = send(&mut net);
     net.send(BUILDER, CASH, Request::Settle(round.certificate(CASH, &[Committed])));
     assert!(matches!(net.answer(shared), Some(Response::Saved(_))));
-    net.wait_ms(20);
     let alone = send(&mut net);
     net.wait_ms(10);
     assert!(matches!(net.answer(alone), Some(Response::Saved(_))), "no decision has come");

@@ -35,6 +35,13 @@ impl Traces {
         self.counters.is_empty() && self.cells.is_empty()
     }
 
+    /// Makes it quicker to look up or add these few `keys`, as [`sb_protocol::CheckedBundle::warm`] does.
+    pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        if !self.counters.is_empty() {
+            std::hint::black_box(keys.filter(|&key| self.counters.contains_key(key)).count());
+        }
+    }
+
     /// Call it before the `effects` are applied to the `values`.
     pub(super) fn add(&mut self, values: &impl State, effects: &Effects, capped: &[Key]) {
         for (key, effect) in effects {
