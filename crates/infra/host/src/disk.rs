@@ -41,6 +41,26 @@ pub trait Disk: Send + Sync {
     /// Leaves the disk to others between the steps of a long write that nothing waits for, for so long on average.
     fn give_way(&self, _mean_ms: u64) {}
 
+    /// How much a write that nothing waits for may leave unsynced. A log's next fsync waits for all of that.
+    fn step_bytes(&self) -> usize {
+        usize::MAX
+    }
+
+    /// Like [`write`](Self::write), but syncs after each whole [step](Self::step_bytes). The caller still syncs the rest.
+    fn write_in_steps(&self, file: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let step_bytes = self.step_bytes();
+        if bytes.len() < step_bytes {
+            return self.write(file, offset, bytes);
+        }
+        for (step, at) in bytes.chunks(step_bytes).zip((offset..).step_by(step_bytes)) {
+            self.write(file, at, step)?;
+            if step.len() == step_bytes {
+                self.sync(file)?;
+            }
+        }
+        Ok(())
+    }
+
     /// The size of a sector, which divides [`SECTOR_BYTES`].
     fn sector_bytes(&self) -> usize {
         SECTOR_BYTES

@@ -102,7 +102,11 @@ pub fn accept(
         if end > range.first {
             let intact = FrameRange { end, ..range };
             disk.write(&intact.note(), 0, &[])?;
-            intact.write(disk, &frames[..intact.bytes()])?;
+            disk.write_in_steps(
+                &intact.file(),
+                intact.layout.file_offset(intact.first),
+                &frames[..intact.bytes()],
+            )?;
             written.push(intact);
         }
         missing.extend((end < range.end).then_some(FrameRange { first: end, ..range }));

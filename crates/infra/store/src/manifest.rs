@@ -140,7 +140,7 @@ impl Manifest {
         let bytes = self.encode();
         for copy in COPIES {
             disk.remove(DRAFT)?;
-            disk.write(DRAFT, 0, &bytes)?;
+            disk.write_in_steps(DRAFT, 0, &bytes)?;
             disk.sync(DRAFT)?;
             disk.rename(DRAFT, copy)?;
             disk.sync_directory()?;

@@ -131,7 +131,7 @@ pub(super) fn read_file(disk: &dyn Disk, file: &str, length: u64) -> io::Result<
 /// Gives `file` these contents, durably and in one step.
 pub(super) fn replace_file(disk: &dyn Disk, file: &str, bytes: &[u8]) -> io::Result<()> {
     disk.remove(DRAFT_FILE)?;
-    disk.write(DRAFT_FILE, 0, bytes)?;
+    disk.write_in_steps(DRAFT_FILE, 0, bytes)?;
     disk.sync(DRAFT_FILE)?;
     disk.rename(DRAFT_FILE, file)?;
     disk.sync_directory()

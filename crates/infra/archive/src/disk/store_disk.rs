@@ -65,6 +65,10 @@ impl Disk for StoreDisk<'_> {
         self.disk.sync_directory()
     }
 
+    fn step_bytes(&self) -> usize {
+        self.disk.step_bytes()
+    }
+
     fn sector_bytes(&self) -> usize {
         self.disk.sector_bytes()
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use sb_host::{Disk, MemoryDisk};
-use sb_store::{Found, RecordLog, Store, StoreConfig, StreamId};
+use sb_store::{Found, Manifest, RecordLog, Store, StoreConfig, StreamId, fetch};
 
 #[derive(Default)]
 struct Counts {
@@ -52,6 +52,10 @@ impl Disk for CountingDisk {
         self.0.sync_directory()
     }
 
+    fn step_bytes(&self) -> usize {
+        512 << 10
+    }
+
     fn give_way(&self, mean_ms: u64) {
         self.1.lock().unwrap().paused_ms += mean_ms;
     }
@@ -80,4 +84,21 @@ fn a_block_is_written_in_small_steps_within_a_second_unless_it_must_hurry() {
     }
     assert_eq!(write_block(12, false), (8, 0));
     assert_eq!(write_block(33, true), (8, 0));
+}
+
+#[test]
+fn a_long_head_and_fetched_frames_are_synced_a_step_at_a_time() {
+    let [own, peers] = [(); 2].map(|()| Arc::new(CountingDisk::default()));
+    let mut store = Store::create(peers.clone(), StoreConfig::STANDARD).unwrap();
+    let bytes = bytes::Bytes::from_iter((0..5_000_000).map(|place| (place % 251) as u8));
+    RecordLog::open(&mut store, StreamId(0)).unwrap().put(&mut store, 1, bytes.clone());
+    let written = store.checkpoint("", bytes).run().unwrap();
+    let manifest = written.manifest().unwrap();
+
+    let answers = fetch::ranges(manifest).map(|range| (range, fetch::serve(&*peers, range).unwrap()));
+    assert_eq!(fetch::accept(&*own, answers).unwrap(), []);
+    fetch::install(&*own, manifest).unwrap();
+    assert_eq!(own.1.lock().unwrap().largest_sync_bytes, 512 << 10);
+    assert_eq!(fetch::missing(&*own, manifest, None).unwrap(), []);
+    assert!(Manifest::read(&*own).unwrap().as_ref() == Some(manifest));
 }
