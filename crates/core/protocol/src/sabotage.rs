@@ -89,6 +89,12 @@ pub enum Bug {
     ReferenceLandsTwice,
     /// A builder group moves a link to the history store although a ledger has yet to settle it.
     MoveUnsettledLink,
+    /// A status's record leans on the one before it, although the journal may come to start between them.
+    StartAtShortStatus,
+    /// After a restart, a block's bundles are packed as if none had come before.
+    PackAfreshAfterRestart,
+    /// A checkpoint leaves out the ids by which the next rounds name their parts.
+    ForgetLatelyStaged,
     /// A seal voids the parts of a round that is undecided.
     SealDropsHolds,
     /// A round's *void* also drops the place that its bundle has in a later round.
@@ -189,7 +195,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 58] = [
+    pub const ALL: [Self; 61] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -230,6 +236,9 @@ impl Bug {
         Self::FailWhatDepends,
         Self::ReferenceLandsTwice,
         Self::MoveUnsettledLink,
+        Self::StartAtShortStatus,
+        Self::PackAfreshAfterRestart,
+        Self::ForgetLatelyStaged,
         Self::SealDropsHolds,
         Self::DecisionWithoutRound,
         Self::FinalizeWithoutEnd,

@@ -84,7 +84,7 @@ impl LedgerState {
                 && !change.is_too_late(id, start_ms)
                 && !self.too_late.contains(id);
             if is_due {
-                (room, weight) = (room - 1, weight + single.weight());
+                (room, weight) = (room - 1, weight + single.bundle.weight());
             }
             is_due
         }));
@@ -98,7 +98,7 @@ impl LedgerState {
             if is_due && have_landed.next().expect("the engine answers for each single") {
                 ran.push(&*single.bundle);
                 landed.ids.push(&id.0);
-                landed.load.insert(single.weight());
+                landed.load.insert(single.bundle.weight());
                 landed.count += 1;
                 landed.expiry_s = Some(landed.expiry_s.unwrap_or(u32::MAX).min(id.expiry_s()));
                 change.finish(*id, Status::Applied { at: height + 1 });

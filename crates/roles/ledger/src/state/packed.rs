@@ -7,6 +7,7 @@ use sb_protocol::{
     BundleId, CheckedBundle, Intact, LinkedSection, Name,
     format::since,
     packed::{self, Packer, USUAL_BUNDLE_BYTES},
+    sabotage::Bug,
     wire,
 };
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,7 @@ impl GrowingRecord {
     pub(super) fn push(&mut self, bundles: &[&CheckedBundle]) {
         let packer = match self.packer.take() {
             Some(packer) => self.packer.insert(packer),
+            None if Bug::PackAfreshAfterRestart.is_planted() => self.packer.insert(Packer::default()),
             None => self.packer.insert(Packer::after(&self.joined(Vec::new())).expect("it packed them")),
         };
         let mut piece = Vec::with_capacity(bundles.len() * USUAL_BUNDLE_BYTES);
