@@ -54,11 +54,9 @@ impl Foresight {
             return self.waiting.push((call, keys));
         }
         let (as_of, present, foreseen) = (chain.as_of(), chain.views(&keys), self.ahead(chain));
-        let shown =
-            if Bug::FailDespiteEarlyCredit.is_planted() { EarlyShown::Undone } else { EarlyShown::AsHolds };
-        let with_early = chain.showing_early(&keys, present.clone(), shown);
-        let views = chain.showing_early(&keys, present, EarlyShown::Undone);
-        let later = keys.iter().zip(&with_early).map(|(key, view)| foreseen.over(key, view));
+        let views = chain.showing_early(&keys, present.clone(), EarlyShown::Undone);
+        let present = if Bug::FailDespiteEarlyCredit.is_planted() { &views } else { &present };
+        let later = (0..keys.len()).map(|at| foreseen.over(&keys[at], &views[at], &present[at]));
         let changed = (0..).zip(later).filter(|(place, later)| *later != views[*place as usize]);
         let ahead = changed.collect();
         let Reading { views, checksums } = Reading::new(&keys, views);

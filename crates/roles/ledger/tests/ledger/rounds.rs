@@ -446,21 +446,25 @@ fn where_no_round_may_fit_in_a_slot_a_block_that_was_read_waits_for_its_first() 
 fn a_look_ahead_shows_a_top_up_that_is_passed_on_and_no_help_from_rival_buyers() {
     let mut net = start_without_early_singles();
     let (carol, dave) = (sb_protocol::Wallet::derive(0, "user", 2), sb_protocol::Address([9; 20]));
-    let keys = [Money::balance(BOB.address()), Money::balance(dave)];
+    let keys = [BOB.address(), dave, carol.address()].map(Money::balance);
     assert_eq!(net.ahead(CASH, &keys), []);
     for (payer, payee) in [(&*ALICE, carol.address()), (&carol, dave)] {
         let single = net.sign(payer, vec![Step::transfer(CASH, payer.address(), payee, 40)]);
         assert!(net.save(&single).is_ok());
         net.ahead(CASH, &keys);
     }
-    assert_eq!(net.ahead(CASH, &keys), [(1, View::Counter(Range { low: 0, high: 40 }))]);
+    assert_eq!(
+        net.ahead(CASH, &keys),
+        [(1, View::Counter(Range { low: 0, high: 40 }))],
+        "Carol keeps nothing"
+    );
 
     net.next_slot();
     for _ in 0..3 {
         let single = net.sign(&BOB, pay(&BOB, 60));
         assert!(net.save(&single).is_ok());
     }
-    assert_eq!(net.ahead(CASH, &keys), [(0, View::Counter(Range { low: 0, high: 100 }))]);
+    assert_eq!(net.ahead(CASH, &keys), [(0, View::Counter(Range { low: 40, high: 100 }))]);
     assert_eq!(net.ahead(TICKETS, &[Ticketing::seats_left(GIG)]), []);
 }
 

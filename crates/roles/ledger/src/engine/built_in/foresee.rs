@@ -1,6 +1,6 @@
 //! Tries the saved singles ahead of their cut, and keeps only what they may change.
 
-use sb_execution::{CellView, Key, Keys, Range, State, Verdict, run_single_on_keys};
+use sb_execution::{CellView, Effect, Key, Keys, Range, State, Verdict, run_single_on_keys};
 use sb_protocol::CheckedBundle;
 
 use super::{RulesEngine, WARM_BATCH};
@@ -20,31 +20,48 @@ impl State for AtBest<'_> {
     }
 }
 
+/// The state after the singles that have been tried so far.
+struct After<'a>(&'a dyn State, &'a Ahead);
+
+impl State for After<'_> {
+    fn counter(&self, key: &Key) -> Range {
+        self.1.over_counter(key, self.0.counter(key))
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        self.1.holds.over_cell(key, self.0.cell(key))
+    }
+}
+
 impl RulesEngine {
     pub(super) fn foresee_singles(&self, singles: &[&CheckedBundle], ahead: &mut Ahead) {
         for batch in singles.chunks(WARM_BATCH) {
             let prepared = self.prepare(batch.iter().copied());
             for (single, keys) in batch.iter().zip(prepared.parts()) {
-                match self.try_ahead(single, keys, ahead) {
-                    Verdict::Yes(effects) => ahead.holds.hold(&effects),
-                    Verdict::No(_) => {}
-                    Verdict::Depends(_) => ahead.unsure.extend(keys.iter().flatten()),
-                }
+                self.foresee_single(single, keys, ahead);
             }
         }
     }
 
-    fn try_ahead(&self, single: &CheckedBundle, keys: &[Keys], ahead: &Ahead) -> Verdict {
+    fn foresee_single(&self, single: &CheckedBundle, keys: &[Keys], ahead: &mut Ahead) {
         let run_on =
             |state: &dyn State| run_single_on_keys(&*self.rules, &single.bundle, self.ledger, state, keys);
-        let state = ahead.holds.over(&self.state);
+        let state = After(&self.state, ahead);
         match run_on(&state) {
+            Verdict::Yes(mut effects) => {
+                effects.retain(|(key, effect)| {
+                    let &mut Effect::Add(delta) = effect else { return true };
+                    *ahead.net.entry(*key).or_default() += delta;
+                    false
+                });
+                ahead.holds.hold(&effects);
+            }
+            Verdict::No(_) => {}
             // Singles that compete for the last seats are no help to a bundle that wants one too.
-            Verdict::Depends(step) => match run_on(&AtBest(&state)) {
-                Verdict::No(_) => Verdict::Depends(step),
-                verdict => verdict,
+            Verdict::Depends(_) => match run_on(&AtBest(&state)) {
+                Verdict::Yes(effects) => ahead.holds.hold(&effects),
+                _ => ahead.unsure.extend(keys.iter().flatten()),
             },
-            verdict => verdict,
         }
     }
 }
