@@ -42,7 +42,7 @@ impl Traffic {
     pub(crate) async fn start(fleet: &Fleet) -> Self {
         let scenario = Scenario::parse(&scenario(), &Default::default()).unwrap();
         let options = Options {
-            gateway_urls: fleet.file().gateway_urls(),
+            entrances: sb_lab::Entrances::at(&fleet.file().gateway_urls()),
             share: "0/1".parse().unwrap(),
             start_at_s: None,
             directory: fleet.path("record"),

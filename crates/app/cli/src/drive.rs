@@ -4,6 +4,7 @@ use std::{net::TcpListener, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
 use sb_lab::{
+    Entrances,
     drive::{self, Options, handover},
     workload::Share,
 };
@@ -20,6 +21,9 @@ pub(crate) struct Arguments {
     /// The gateways to spread the load over.
     #[arg(long = "gateway", value_name = "URL", required = true, num_args = 1.., value_delimiter = ',')]
     gateway_urls: Vec<String>,
+    /// Trust the gateways' certificate, or its issuer's, from this PEM file in place of the system's. Phones, proxies and reads need it.
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
     /// Send only this share of the traffic, counting from 0.
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     share: Share,
@@ -35,12 +39,13 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { scenario, gateway_urls, share, start_at, record, serve_record } = arguments;
+    let Arguments { scenario, gateway_urls, trust, share, start_at, record, serve_record } = arguments;
     let scenario = scenario.load()?;
     // Listening from the start lets the report be started early, and wait.
     let listen = |address| TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"));
     let listener = serve_record.map(listen).transpose()?;
-    let options = Options { gateway_urls, share, start_at_s: start_at, directory: record };
+    let entrances = Entrances::trusting(&gateway_urls, trust.as_deref())?;
+    let options = Options { entrances, share, start_at_s: start_at, directory: record };
     on_all_cores(drive::drive(&scenario, &options))?;
     let Some(listener) = listener else { return Ok(ExitCode::SUCCESS) };
     listener.set_nonblocking(true)?;

@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use sb_lab::{
+    Entrances,
     drive::{self, Sources},
     report::Outage,
 };
@@ -17,6 +18,9 @@ pub(crate) struct Arguments {
     /// The gateways to fetch the chains from.
     #[arg(long = "gateway", value_name = "URL", required = true, num_args = 1.., value_delimiter = ',')]
     gateway_urls: Vec<String>,
+    /// Trust the gateways' certificate, or its issuer's, from this PEM file in place of the system's.
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
     /// What drivers wrote on this machine, or was copied here.
     #[arg(long = "record", value_name = "DIR", num_args = 1..)]
     directories: Vec<PathBuf>,
@@ -54,6 +58,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let Arguments {
         scenario,
         gateway_urls,
+        trust,
         directories,
         addresses,
         operator,
@@ -70,7 +75,7 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     let sources = Sources {
         directories,
         addresses,
-        gateway_urls,
+        entrances: Entrances::trusting(&gateway_urls, trust.as_deref())?,
         operator,
         clock_error_ms,
         other_clients,

@@ -1,7 +1,17 @@
 //! Where clients reach a network's gateways.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 
+use anyhow::{Context, Result, ensure};
+use rustls::{
+    RootCertStore,
+    client::Resumption,
+    crypto::{
+        CryptoProvider,
+        ring::{self, kx_group},
+    },
+    pki_types::{CertificateDer, pem::PemObject},
+};
 use sb_client::{CallError, Client, Connection, TlsConfig};
 use sb_protocol::Name;
 
@@ -22,6 +32,17 @@ impl Entrances {
         Self { urls: urls.to_vec(), tls: None }
     }
 
+    /// Those whose certificates are in the PEM file `trusted`, or were issued by one that is. With no file, as [`Self::at`].
+    pub fn trusting(urls: &[String], trusted: Option<&Path>) -> Result<Self> {
+        let read = |path: &Path| {
+            let certificates: Vec<_> = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+            ensure!(!certificates.is_empty(), "it holds no certificate");
+            client_trusting(certificates)
+        };
+        let tls = trusted.map(|path| read(path).with_context(|| format!("cannot trust {}", path.display())));
+        Ok(Self { urls: urls.to_vec(), tls: tls.transpose()? })
+    }
+
     pub(crate) async fn connect(&self, gateway: usize) -> Result<Connection, CallError> {
         Connection::open_with(&self.urls[gateway], self.tls.as_deref()).await
     }
@@ -40,4 +61,22 @@ impl Entrances {
         let count = self.urls.len();
         Client::new(self.urls.iter().cycle().skip(turn % count).take(count)).with_tls(self.tls.clone())
     }
+}
+
+/// Trusts these alone. Like a browser, it offers X25519, P-256 and P-384. It never resumes a session.
+#[allow(
+    deprecated,
+    reason = "as in the nodes: it lacks post-quantum key exchange, but needs only a C compiler"
+)]
+pub(crate) fn client_trusting(certificates: Vec<CertificateDer<'static>>) -> Result<Arc<TlsConfig>> {
+    let mut roots = RootCertStore::empty();
+    certificates.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    let provider = CryptoProvider { kx_groups, ..ring::default_provider() };
+    let mut client = TlsConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    client.resumption = Resumption::disabled();
+    Ok(client.into())
 }

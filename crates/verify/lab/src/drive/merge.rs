@@ -25,7 +25,7 @@ pub struct Sources {
     /// Where other drivers serve theirs.
     pub addresses: Vec<String>,
     /// Where the chains can be fetched.
-    pub gateway_urls: Vec<String>,
+    pub entrances: Entrances,
     /// With it, the nodes are asked which code checks their signatures.
     pub operator: Option<OperatorFolder>,
     /// How far any two machines' clocks may differ.
@@ -52,12 +52,12 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
         summaries.extend(Summary::load_all(directory)?);
         record.merge(Record::load(directory)?);
     }
-    let (seed, network, genesis) = meet(scenario, &sources.gateway_urls).await?;
+    let (seed, network, genesis) = meet(scenario, &sources.entrances).await?;
     check_whole(&mut summaries, seed)?;
     let schedule = summaries[0].schedule;
     let drained_us = summaries.iter().map(|summary| summary.drained_us).fold(0, u64::max);
 
-    chains::fetch(&Entrances::at(&sources.gateway_urls), &network, &directory).await?;
+    chains::fetch(&sources.entrances, &network, &directory).await?;
     let mut setting = setting(scenario, network, genesis, summaries[0].share, sources.clock_error_ms);
     setting.allowances.other_clients = sources.other_clients;
     setting.allowances.unrecorded_clocks = sources.wrong_clocks;
@@ -72,6 +72,8 @@ pub async fn report(scenario: &Scenario, sources: &Sources) -> Result<Report> {
         findings.signature_check.is_vector |= summary.signature_check.is_vector;
         findings.effort.add(&summary.effort);
         findings.samples.extend(summary.samples);
+        findings.reads.extend(summary.reads);
+        findings.receipts.extend(summary.receipts);
     }
     if !scenario.faults.is_empty() {
         findings.warnings.push("drivers inflict no faults, so the scenario's were left out".into());

@@ -23,7 +23,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use merge::{Sources, report};
 use sb_audit::{Allowances, Setting};
-use sb_client::{Client, api::GetNetwork};
+use sb_client::api::GetNetwork;
 use sb_protocol::{Genesis, Network, action::kind};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -31,7 +31,7 @@ use tokio::task::spawn_blocking;
 use crate::{
     Entrances,
     clock::{Schedule, now_us, sleep_until},
-    driver::{self, Assignment, Driver, Effort, Observations, Sample, SignatureCheck},
+    driver::{self, Assignment, Driver, Effort, Observations, ReadSample, Sample, SignatureCheck},
     progress::{self, say},
     run::{GROUP_CLOCK_ERROR_MS, Needs},
     scenario::Scenario,
@@ -46,7 +46,7 @@ const SHARES_FOLDER: &str = "shares";
 #[derive(Debug, Clone)]
 pub struct Options {
     /// The gateways that it uses.
-    pub gateway_urls: Vec<String>,
+    pub entrances: Entrances,
     /// Its share of the traffic.
     pub share: Share,
     /// No traffic is sent before this second since 1970. All shares must be given the same.
@@ -67,6 +67,8 @@ pub struct Summary {
     signature_check: SignatureCheck,
     effort: Effort,
     samples: Vec<Vec<Sample>>,
+    reads: Vec<ReadSample>,
+    receipts: Vec<ReadSample>,
 }
 
 /// Sends one share of the scenario's traffic, and waits for its outcomes.
@@ -76,20 +78,21 @@ pub async fn drive(scenario: &Scenario, options: &Options) -> Result<()> {
 
 /// The same, but no more is sent once `stop` is ready.
 pub async fn drive_until(scenario: &Scenario, options: &Options, stop: impl Future) -> Result<()> {
-    let Options { gateway_urls, share, start_at_s, directory } = options.clone();
+    let Options { entrances, share, start_at_s, directory } = options.clone();
     ensure!(share.count == 1 || start_at_s.is_some(), "--start-at: several shares must start together");
     ensure!(
         start_at_s.is_none_or(|time_s| time_s > now_us() / 1_000_000),
         "--start-at: that time has passed"
     );
     ensure!(
-        !scenario.uses_https(),
-        "traffic: only `run` has phones, proxies and reads, which call from loopback addresses"
+        !scenario.uses_https()
+            || entrances.tls.is_some() && entrances.urls.iter().all(|url| url.starts_with("https://")),
+        "traffic: phones, proxies and reads need gateways that speak TLS, and their certificate: give --trust"
     );
     let summaries = directory.join(SHARES_FOLDER);
     ensure!(!summaries.exists(), "{} holds an earlier run's record", directory.display());
-    let (seed, network, genesis) = meet(scenario, &gateway_urls).await?;
-    let deployments = workload::set_up(scenario, seed, network.name, &Entrances::at(&gateway_urls)).await?;
+    let (seed, network, genesis) = meet(scenario, &entrances).await?;
+    let deployments = workload::set_up(scenario, seed, network.name, &entrances).await?;
     let workload = Workload::new(scenario, seed, share, network.name, genesis.clone());
     let signature_check = SignatureCheck::time(&network, scenario);
     let signed_us = driver::earliest_start_us(&workload, &network);
@@ -108,11 +111,11 @@ pub async fn drive_until(scenario: &Scenario, options: &Options, stop: impl Futu
         workload,
         share,
         network,
-        entrances: Entrances::at(&gateway_urls),
+        entrances,
         schedule,
         spill_to,
         follows_up: false,
-    });
+    })?;
     let counters = driver.counters();
     let traffic = async {
         tokio::select! {
@@ -121,9 +124,19 @@ pub async fn drive_until(scenario: &Scenario, options: &Options, stop: impl Futu
         }
         driver.drain().await
     };
-    let Observations { mut record, samples, effort, .. } =
+    let Observations { mut record, samples, reads, receipts, effort, .. } =
         progress::of_traffic(counters.clone(), schedule, traffic).await?;
-    let summary = Summary { share, seed, schedule, drained_us: now_us(), signature_check, effort, samples };
+    let summary = Summary {
+        share,
+        seed,
+        schedule,
+        drained_us: now_us(),
+        signature_check,
+        effort,
+        samples,
+        reads,
+        receipts,
+    };
     say(format_args!("{counters}, and at most {} ms late", summary.effort.most_late_ms));
     record.merge(deployments);
     record.save(&directory)?;
@@ -131,11 +144,11 @@ pub async fn drive_until(scenario: &Scenario, options: &Options, stop: impl Futu
 }
 
 /// The seed, description and opening state of the running network, if it is the scenario's.
-async fn meet(scenario: &Scenario, gateway_urls: &[String]) -> Result<(u64, Arc<Network>, Arc<Genesis>)> {
+async fn meet(scenario: &Scenario, entrances: &Entrances) -> Result<(u64, Arc<Network>, Arc<Genesis>)> {
     let seed =
         scenario.seed.context("seed: give the one that the network was made with, as in --set seed=1")?;
-    ensure!(!gateway_urls.is_empty(), "--gateway: give at least one");
-    let network = Client::new(gateway_urls).call(GetNetwork {}).await.context("no gateway answers")?.network;
+    ensure!(!entrances.urls.is_empty(), "--gateway: give at least one");
+    let network = entrances.client(0).call(GetNetwork {}).await.context("no gateway answers")?.network;
     let ledgers: Vec<_> = network.ledgers.iter().map(|ledger| (ledger.name, ledger.kind)).collect();
     let with_kind =
         |(name, family)| (name, if scenario.network.evm.contains(&name) { kind::EVM } else { family });

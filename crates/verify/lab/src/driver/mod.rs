@@ -144,11 +144,11 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Starts signing at once, and sending when the schedule says.
-    pub(crate) fn start(assignment: Assignment) -> Self {
+    pub(crate) fn start(assignment: Assignment) -> anyhow::Result<Self> {
         let gateway_count = assignment.entrances.urls.len();
         let roster = Roster::new(&assignment.workload, gateway_count, assignment.share.index as usize);
         let shared = Arc::new(Shared {
-            web: Web::new(&assignment.entrances),
+            web: Web::new(&assignment.entrances)?,
             eth_lines: EthLines::new(&assignment),
             nonces: raw::Nonces::default(),
             assignment,
@@ -176,7 +176,7 @@ impl Driver {
         readers.spawn(sightings::run(shared.clone()));
         let pings =
             (0..gateway_count).map(|gateway| gateways::keep_pinging(shared.clone(), gateway)).collect();
-        Self { shared, lanes, readers, _pings: pings }
+        Ok(Self { shared, lanes, readers, _pings: pings })
     }
 
     pub(crate) fn counters(&self) -> Arc<Counters> {

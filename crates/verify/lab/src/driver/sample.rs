@@ -46,7 +46,7 @@ pub struct Sample {
 }
 
 /// One of the reads that go with transactions.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSample {
     /// When it was due, since 1970.
     pub due_us: u64,

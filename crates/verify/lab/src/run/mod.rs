@@ -169,7 +169,7 @@ impl Run<'_> {
             schedule,
             spill_to,
             follows_up: !self.scenario.attacks.is_empty(),
-        });
+        })?;
         attacks.start(schedule);
         let (meter, counters) = (Meter::default(), driver.counters());
         let injector = Injector::new(local, &meter, schedule, self.workspace.disk_copies());

@@ -1,7 +1,7 @@
 //! How one client's calls reach a gateway: on a connection of its own, or on those that a proxy keeps.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::Ipv4Addr,
     pin::pin,
     sync::{
         Arc,
@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use anyhow::Context;
 use bytes::Bytes;
 use hyper::StatusCode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,7 +21,7 @@ use tokio::{sync::Semaphore, time::timeout};
 use tokio_rustls::TlsConnector;
 
 use super::{
-    https::{self, Channel, HTTP_1, HTTP_2},
+    https::{Channel, HTTP_1, HTTP_2, Server},
     pool::Pool,
 };
 use crate::{
@@ -42,7 +43,7 @@ const LOOK_EVERY_US: u64 = 1_000_000;
 
 /// What all phones and proxies share.
 pub(in crate::driver) struct Web {
-    addresses: Vec<SocketAddr>,
+    servers: Vec<Server>,
     phone_tls: TlsConnector,
     proxy_tls: TlsConnector,
     /// One permit for each socket that this process may still open.
@@ -86,19 +87,17 @@ pub(super) enum Miss {
 }
 
 impl Web {
-    /// There is one only for gateways on this machine that have a certificate of the run's own.
-    pub(in crate::driver) fn new(entrances: &Entrances) -> Option<Self> {
-        let tls = entrances.tls.as_deref()?;
+    /// There is one only if the driver has been given the gateways' certificate.
+    pub(in crate::driver) fn new(entrances: &Entrances) -> anyhow::Result<Option<Self>> {
+        let Some(tls) = entrances.tls.as_deref() else { return Ok(None) };
         let speaking = |protocols: &[&[u8]]| {
             let mut tls = tls.clone();
             tls.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
             TlsConnector::from(Arc::new(tls))
         };
-        let address = |url: &String| {
-            url.trim_start_matches("https://").parse().expect("a local gateway's URL has an address")
-        };
-        Some(Self {
-            addresses: entrances.urls.iter().map(address).collect(),
+        let server = |url: &String| Server::at(url).with_context(|| format!("cannot find {url}"));
+        Ok(Some(Self {
+            servers: entrances.urls.iter().map(server).collect::<Result<_, _>>()?,
             phone_tls: speaking(&[HTTP_1]),
             proxy_tls: speaking(&[HTTP_2, HTTP_1]),
             files: Arc::new(Semaphore::new(open_files_allowed().saturating_sub(SPARE_FILES) as usize)),
@@ -106,7 +105,7 @@ impl Web {
             connections: 0.into(),
             turned_away: 0.into(),
             short_of_files: 0.into(),
-        })
+        }))
     }
 
     pub(in crate::driver) fn effort(&self) -> Effort {
@@ -118,22 +117,22 @@ impl Web {
         }
     }
 
-    async fn open(&self, from: Ipv4Addr, to: SocketAddr, tls: &TlsConnector) -> Result<Channel, Miss> {
+    async fn open(&self, from: Ipv4Addr, to: &Server, tls: &TlsConnector) -> Result<Channel, Miss> {
         let Ok(file) = self.files.clone().try_acquire_owned() else {
             self.short_of_files.fetch_add(1, Relaxed);
             return Err(Miss::Unsent);
         };
         self.connections.fetch_add(1, Relaxed);
         let opening = async {
-            let stream = https::connect(from, to).await.ok_or(Miss::Unsent)?;
-            Channel::over(stream, tls, file).await.ok_or_else(|| self.turn_away())
+            let stream = to.connect(from).await.ok_or(Miss::Unsent)?;
+            Channel::over(stream, to, tls, file).await.ok_or_else(|| self.turn_away())
         };
         // Boxed, so that a client which only waits does not keep the room that a handshake needs.
         Box::pin(timeout(CONNECT_PATIENCE, opening)).await.unwrap_or(Err(Miss::Unsent))
     }
 
     /// A channel of a proxy's, which opens another connection if all are in use.
-    async fn borrow(&self, pool: &Pool, to: SocketAddr) -> Result<Channel, Miss> {
+    async fn borrow(&self, pool: &Pool, to: &Server) -> Result<Channel, Miss> {
         let open = async {
             let from = PROXIES[self.connections.load(Relaxed) as usize % PROXIES.len()];
             // A load balancer does not pass a failed connection on to its client. It tries another gateway.
@@ -197,7 +196,7 @@ impl<'a> Caller<'a> {
     }
 
     async fn exchange<T: DeserializeOwned>(&mut self, request: Bytes) -> Result<T, Miss> {
-        let (web, to) = (self.web, self.web.addresses[self.gateway]);
+        let (web, to) = (self.web, &self.web.servers[self.gateway]);
         let pool = if let Way::Proxy(pools) = self.way { Some(&pools[self.gateway]) } else { None };
         let mut channel = match (self.own.take().filter(|channel| !channel.is_closed()), pool) {
             (Some(channel), _) => channel,

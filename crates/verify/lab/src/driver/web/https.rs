@@ -1,15 +1,18 @@
-//! One HTTPS connection to a gateway on this machine.
+//! One HTTPS connection to a gateway.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 
+use anyhow::Context;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{
-    Request, Response,
+    Request, Response, Uri,
     client::conn::{http1, http2},
     header::{CONTENT_TYPE, HOST},
+    http::uri::Authority,
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use rustls::pki_types::ServerName;
 use tokio::{
     net::{TcpSocket, TcpStream},
     sync::OwnedSemaphorePermit,
@@ -25,21 +28,42 @@ pub(super) enum Channel {
     Http2(http2::SendRequest<Full<Bytes>>),
 }
 
-pub(super) async fn connect(from: Ipv4Addr, to: SocketAddr) -> Option<TcpStream> {
-    let socket = TcpSocket::new_v4().ok()?;
-    socket.set_nodelay(true).ok()?;
-    socket.bind((from, 0).into()).ok()?;
-    socket.connect(to).await.ok()
+/// A gateway's public port.
+pub(super) struct Server {
+    authority: Authority,
+    name: ServerName<'static>,
+    address: SocketAddr,
+}
+
+impl Server {
+    /// Looks its name up, once.
+    pub(super) fn at(url: &str) -> anyhow::Result<Self> {
+        let authority = url.parse::<Uri>()?.authority().context("it names no host")?.clone();
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
+        let address = (host.as_str(), authority.port_u16().unwrap_or(443)).to_socket_addrs()?.next();
+        Ok(Self { authority, name: host.try_into()?, address: address.context("it has no address")? })
+    }
+
+    /// `from` is a loopback address. A gateway on another machine sees this machine's own address instead.
+    pub(super) async fn connect(&self, from: Ipv4Addr) -> Option<TcpStream> {
+        let socket = if self.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }.ok()?;
+        socket.set_nodelay(true).ok()?;
+        if self.address.is_ipv4() && self.address.ip().is_loopback() {
+            socket.bind((from, 0).into()).ok()?;
+        }
+        socket.connect(self.address).await.ok()
+    }
 }
 
 impl Channel {
     /// Shakes hands. The connection keeps `file` until it closes.
     pub(super) async fn over(
         stream: TcpStream,
+        server: &Server,
         tls: &TlsConnector,
         file: OwnedSemaphorePermit,
     ) -> Option<Self> {
-        let stream = tls.connect(stream.peer_addr().ok()?.ip().into(), stream).await.ok()?;
+        let stream = tls.connect(server.name.clone(), stream).await.ok()?;
         if stream.get_ref().1.alpn_protocol() == Some(HTTP_2) {
             let (sender, connection) =
                 http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await.ok()?;
@@ -67,10 +91,10 @@ impl Channel {
         }
     }
 
-    /// Posts JSON to `host`. A proxy names the client that it speaks for.
+    /// Posts JSON. A proxy names the client that it speaks for.
     pub(super) async fn post(
         &mut self,
-        host: SocketAddr,
+        server: &Server,
         forwarded_for: Option<Ipv4Addr>,
         json: Bytes,
     ) -> hyper::Result<Response<Bytes>> {
@@ -84,10 +108,10 @@ impl Channel {
         let response = match self {
             Self::Http1(sender) => {
                 sender.ready().await?;
-                sender.send_request(finish(request.header(HOST, host.to_string()))).await?
+                sender.send_request(finish(request.header(HOST, server.authority.as_str()))).await?
             }
             Self::Http2(sender) => {
-                sender.send_request(finish(request.uri(format!("https://{host}/")))).await?
+                sender.send_request(finish(request.uri(format!("https://{}/", server.authority)))).await?
             }
         };
         let (head, body) = response.into_parts();
