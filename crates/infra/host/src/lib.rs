@@ -104,6 +104,11 @@ pub trait Host {
         None
     }
 
+    /// For how long in each second the machine has lately kept the whole process from running.
+    fn stalled_ms_per_s(&self) -> u64 {
+        0
+    }
+
     /// Whether its disk is nearly full.
     fn is_short_of_room(&mut self) -> bool {
         false

@@ -27,6 +27,8 @@ pub struct MemoryHost<R = u64> {
     pub signature_code: SignatureCode,
     /// The number of its network's format.
     pub format: u16,
+    /// What it says of its stalls.
+    pub stalled_ms_per_s: u64,
     /// Whether its disk is nearly full.
     pub is_short_of_room: bool,
     /// What it says of the room on its disk.
@@ -73,6 +75,7 @@ impl<R> MemoryHost<R> {
             reached,
             signature_code,
             format,
+            stalled_ms_per_s: 0,
             is_short_of_room,
             room: crate::Room::ENDLESS,
             history: None,
@@ -108,6 +111,10 @@ impl<R> Host for MemoryHost<R> {
     }
 
     fn observe(&mut self, _: &'static str, _: u64) {}
+
+    fn stalled_ms_per_s(&self) -> u64 {
+        self.stalled_ms_per_s
+    }
 
     fn format(&self) -> u16 {
         self.format

@@ -151,7 +151,7 @@ pub struct ReplicaStatus {
     pub bytes_to_fetch: u64,
     /// Whether it is still fetching history. Until it has that, it is not a full copy of its group's data.
     pub lacks_history: bool,
-    /// About how long a commit would take if it led.
+    /// About how long a commit would take if it led, and it met one second's stalls of its machine.
     pub lag_ms: u64,
     /// How far its steady clock is ahead of the group's time.
     pub clock_ahead_of_group_ms: i64,

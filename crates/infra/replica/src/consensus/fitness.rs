@@ -2,6 +2,7 @@
 //!
 //! Every replica works out how long a commit would take if it led. A slow disk, a delay or a lossy
 //! link raises that figure on the harmed replica alone, since the others have a majority without it.
+//! So does a machine that keeps stalling, since all of a group's work waits while its leader is stopped.
 //!
 //! A hand-over must itself cross the leader's link. So if that loses messages, which no machine does
 //! by being busy, the followers do not wait for one: they agree to take the leader for dead.
@@ -59,10 +60,12 @@ impl Consensus {
         round_trip_ms.unwrap_or(0).min(MAX_ROUND_TRIP_MS)
     }
 
-    /// About how long a commit would take if this replica led.
+    /// About how long a commit would take if this replica led, and it met one second's stalls.
     pub(crate) fn lag_ms(&self, now_ms: u64) -> u64 {
         let quorum_ms = self.for_quorum(|voter| self.peers.get(&voter)?.distance_ms(now_ms));
-        quorum_ms.unwrap_or(UNREACHABLE_MS).saturating_add(self.writer.fsync_ms(now_ms))
+        quorum_ms
+            .unwrap_or(UNREACHABLE_MS)
+            .saturating_add(self.writer.fsync_ms(now_ms) + self.stalled_ms_per_s)
     }
 
     pub(super) fn reported_lag_ms(&self, number: u16) -> Option<u64> {

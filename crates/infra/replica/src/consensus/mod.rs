@@ -122,6 +122,7 @@ pub(crate) struct Consensus {
     was_leading: bool,
     /// How late its turns have come while it led.
     busy: Peak,
+    stalled_ms_per_s: u64,
 }
 
 /// `raft` reserves the id 0.
@@ -191,6 +192,7 @@ impl Consensus {
             read_by_ms: u64::MAX,
             was_leading: false,
             busy: Peak::default(),
+            stalled_ms_per_s: 0,
             config,
         }
     }
@@ -389,7 +391,7 @@ impl Consensus {
     /// Does all that is due.
     pub(crate) fn advance(&mut self, host: &mut dyn Host, local: Local) {
         let now_ms = host.uptime_ms();
-        (self.local, self.turn_at_ms) = (local, now_ms);
+        (self.local, self.turn_at_ms, self.stalled_ms_per_s) = (local, now_ms, host.stalled_ms_per_s());
         self.note_own_digest(now_ms);
         self.has_caught_up = local.absence.is_none()
             && (self.has_caught_up || (self.has_floor_on_disk() && local.applied >= self.commit()));

@@ -169,6 +169,25 @@ fn a_slow_or_lossy_leader_hands_over() {
 }
 
 #[test]
+fn the_lead_keeps_off_a_machine_that_stalls() {
+    for_seeds(0..12, |seed| {
+        let (mut world, first) = busy_group(seed);
+        world.node(first).stalled_ms_per_s = 120;
+        assert!(longest_wait_ms(&mut world, 5_000) < 100);
+        let second = world.leader().unwrap();
+        assert_ne!(second, first);
+        // It does not go back there, though that is where it was placed.
+        let elected = world.reached(Point::Elected);
+        world.load_every_ms = None;
+        world.run(45_000);
+        assert_eq!(world.reached(Point::Elected), elected);
+        world.kill(second);
+        world.run(2_000);
+        assert!(world.leader().is_some_and(|third| third != first));
+    });
+}
+
+#[test]
 fn a_harmed_follower_disturbs_nobody() {
     let waits_ms = for_seeds(0..24, |seed| {
         let (mut world, leader) = busy_group(seed);
@@ -192,6 +211,10 @@ fn a_harmed_follower_disturbs_nobody() {
 fn the_lead_stays_put_when_all_are_equally_slow() {
     let mut world = World::running(1, 3);
     world.nodes.iter_mut().for_each(|node| (node.slow_disk_ms, node.delay_ms) = (150, 40));
+    world.run(20_000);
+    for (node, stalled_ms_per_s) in world.nodes.iter_mut().zip([400, 300, 250]) {
+        (node.slow_disk_ms, node.delay_ms, node.stalled_ms_per_s) = (0, 0, stalled_ms_per_s);
+    }
     world.run(20_000);
     assert_eq!(world.reached(Point::Elected), 1);
 }

@@ -25,6 +25,7 @@ pub(crate) struct Node {
     /// What its next process will run.
     pub(crate) build: Build,
     pub(crate) skew_ms: i64,
+    pub(crate) stalled_ms_per_s: u64,
     pub(crate) slow_disk_ms: u64,
     /// Slow reads make a small store behave as a large one does.
     pub(crate) read_bytes_per_ms: Option<u64>,

@@ -156,6 +156,7 @@ impl World {
         let node = &self.nodes[usize::from(number)];
         self.host.started_ms = node.process.as_ref().map_or(self.host.now_ms, |process| process.started_ms);
         self.host.skew_ms = node.skew_ms;
+        self.host.stalled_ms_per_s = node.stalled_ms_per_s;
     }
 
     pub(crate) fn start(&mut self, number: u16) {

@@ -1,0 +1,74 @@
+//! For how much of the time this process is stopped, as by a neighbour on a shared machine.
+//!
+//! The core thread cannot tell: its long turns may be its own work, and a leader has more of that than its followers.
+//! So a thread that does nothing else watches how late it wakes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+const NAP: Duration = Duration::from_millis(25);
+/// A thread that wakes less late than this has only waited its turn on a busy machine.
+const LEAST_STALL: Duration = Duration::from_millis(20);
+/// A longer stall counts as this long, since one freeze does not show that there will be another.
+const LONGEST_STALL: Duration = Duration::from_millis(250);
+/// Stalls count for less and less, with this time constant.
+const MEMORY: Duration = Duration::from_secs(5);
+
+pub(super) struct Stalls(Arc<AtomicU64>);
+
+impl Stalls {
+    /// Starts a thread that watches until this is dropped.
+    pub(super) fn watch() -> Self {
+        let figure = Arc::new(AtomicU64::new(0));
+        let shared = Arc::downgrade(&figure);
+        let watching = move || {
+            let (mut ms_per_s, mut woke) = (0.0, Instant::now());
+            while let Some(figure) = shared.upgrade() {
+                std::thread::sleep(NAP);
+                let before = std::mem::replace(&mut woke, Instant::now());
+                ms_per_s = after_nap(ms_per_s, woke - before);
+                figure.store(ms_per_s as u64, Relaxed);
+            }
+        };
+        std::thread::Builder::new().name("stalls".into()).spawn(watching).expect("a thread can be started");
+        Self(figure)
+    }
+
+    pub(super) fn ms_per_s(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+fn after_nap(ms_per_s: f64, took: Duration) -> f64 {
+    let late = took.saturating_sub(NAP);
+    // On average a stall begins halfway through a nap.
+    let stall = if late < LEAST_STALL { Duration::ZERO } else { LONGEST_STALL.min(late + NAP / 2) };
+    ms_per_s * (-took.div_duration_f64(MEMORY)).exp() + 1000.0 * stall.div_duration_f64(MEMORY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The figure after `for_s`, if the process stops for `stall_ms` at the start of every `period_ms`.
+    fn figure(stall_ms: u64, period_ms: u64, for_s: u64) -> f64 {
+        let (mut ms_per_s, mut now_ms) = (0.0, 0);
+        while now_ms < for_s * 1000 {
+            let due_ms = now_ms + NAP.as_millis() as u64;
+            let woke_ms = due_ms.max(due_ms / period_ms * period_ms + stall_ms);
+            ms_per_s = after_nap(ms_per_s, Duration::from_millis(woke_ms - now_ms));
+            now_ms = woke_ms;
+        }
+        ms_per_s
+    }
+
+    #[test]
+    fn stalls_that_keep_coming_count_and_short_delays_or_one_freeze_hardly_do() {
+        assert!((100.0..135.0).contains(&figure(120, 1_030, 30)));
+        assert!((280.0..330.0).contains(&figure(50, 163, 30)));
+        assert!(figure(15, 31, 30) < 1.0);
+        assert!(figure(3_000, 60_000, 3) <= 50.0);
+        assert!(figure(3_000, 60_000, 30) < 1.0);
+    }
+}
