@@ -95,6 +95,6 @@ pub fn start(config: LedgerConfig, disk: Arc<dyn Disk>, host: &mut dyn Host) -> 
         host,
         disk,
         ServerConfig { replica, file, seal_check, key },
-        (setup, LedgerSettings { ledger, rulebook, policy }),
+        (setup, LedgerSettings { rulebook, policy }),
     )
 }

@@ -49,7 +49,7 @@ pub trait Leader: Sized {
         true
     }
 
-    /// In place of [`RoleState::row_maker`], for rows that only a leader needs.
+    /// What its workers are to do with each sheet that they make, so that its [rows](Sheet::rows) are ready.
     fn row_maker(settings: &Self::Settings, network: &Arc<Network>) -> Option<RowMaker> {
         None
     }
@@ -442,8 +442,7 @@ impl<L: Leader> Context<'_, L> {
     }
 
     pub(crate) fn check_for(&mut self, purpose: Checking, bundles: Vec<SignedBundle>, is_urgent: bool) {
-        self.resources.checkers.of(is_urgent).row_maker =
-            L::row_maker(self.settings, self.network).or_else(|| self.machine().0.row_maker());
+        self.resources.checkers.of(is_urgent).row_maker = L::row_maker(self.settings, self.network);
         let followers = || followers(self.group, self.replica);
         self.resources.checkers.of(is_urgent).submit(self.host, self.network, followers, (purpose, bundles));
     }

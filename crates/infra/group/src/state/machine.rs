@@ -19,8 +19,8 @@ use sb_store::{Needed, Store, StoreError};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Command, Configuration, Deadline, Format8, OutsideTime, RowMaker, SealCheck, Sheet, SheetsFor, Statuses,
-    Tidy, Unfinished, Witness,
+    Command, Configuration, Deadline, Format8, OutsideTime, SealCheck, Sheet, SheetsFor, Statuses, Tidy,
+    Unfinished, Witness,
     recovery::given_up::GivenUp,
     state::{command::has_sheets, format::Head, migrate, second_check::find_unsigned},
     time::running::{Horizon, RunningTime, TimeBounds},
@@ -82,16 +82,6 @@ pub trait RoleState: Sized + Send + 'static {
 
     /// Takes a bundle that is new and has not expired.
     fn save(&mut self, bundle: Arc<CheckedBundle>, change: &Change);
-
-    /// The same for one that is a `row` of a logged sheet.
-    fn save_row(&mut self, sheet: &Arc<Sheet>, row: usize, change: &Change) {
-        self.save(sheet.bundles()[row].clone(), change);
-    }
-
-    /// What workers are to do with each sheet, so that its [rows](Sheet::rows) are ready.
-    fn row_maker(&self, _network: &Arc<Network>) -> Option<RowMaker> {
-        None
-    }
 
     /// Follows the `count` calls of [`RoleState::save`] that one entry has made.
     fn saved(&mut self, _count: usize, _change: &mut Change) {}
@@ -375,11 +365,6 @@ impl<C: RoleState> GroupMachine<C> {
         }
     }
 
-    /// As [`RoleState::row_maker`].
-    pub(crate) fn row_maker(&self) -> Option<RowMaker> {
-        self.core.row_maker(&self.configuration.as_ref()?.network)
-    }
-
     /// How much history stays on the disk. With a retention all does, since nothing ever leaves the history store.
     pub(crate) fn keep_bytes(&self) -> u64 {
         self.history.as_ref().filter(|_| !self.running.has_retention()).map_or(u64::MAX, |it| it.keep_bytes)
@@ -567,11 +552,7 @@ fn save(
             let may_be_saved = is_open && !unsigned.contains_key(&place) && !id.is_expired_at(change.time_ms);
             if may_be_saved && change.is_new(id) && core.pending(id).is_none() {
                 saved.push(*id);
-                if change.sheets.is_empty() {
-                    core.save(bundle.clone(), change);
-                } else {
-                    core.save_row(sheet, row, change);
-                }
+                core.save(bundle.clone(), change);
             }
         }
     }
@@ -660,14 +641,11 @@ impl<C: RoleState> Machine for GroupMachine<C> {
         }
         let (time_ms, command) = wire::decode(entry).ok()?;
         let Command::Sheets(sheets, _) = &command else { return None };
-        let (sheets, row_maker) = (Vec::from_iter(sheets.iter().map(Arc::downgrade)), self.row_maker());
+        let sheets = Vec::from_iter(sheets.iter().map(Arc::downgrade));
         self.decoded.borrow_mut().push_back(Decoded { entry: entry.clone(), time_ms, command });
         // It begins at the end, so that a thread which applies the entry meanwhile seldom waits for it.
         Some(Box::new(move || {
-            for sheet in sheets.iter().rev().filter_map(Weak::upgrade) {
-                sheet.bundles();
-                row_maker.iter().for_each(|make| make(&sheet));
-            }
+            sheets.iter().rev().filter_map(Weak::upgrade).for_each(|sheet| _ = sheet.bundles());
         }))
     }
 

@@ -58,7 +58,7 @@ impl Sheet {
     }
 
     /// Finds each bundle's sheet and row, if it has one. It must be asked for all the rows of `sheets`, in their order.
-    pub fn finder<'a>(
+    pub(crate) fn finder<'a>(
         sheets: &'a [Arc<Self>],
     ) -> impl FnMut(&Arc<CheckedBundle>) -> Option<(&'a Self, usize)> {
         let rows = sheets.iter().flat_map(|sheet| (0..sheet.bundles().len()).map(move |row| (&**sheet, row)));
