@@ -170,9 +170,11 @@ impl Rules for Ticketing {
             (BUY_TICKET | SELL_TICKET, Some(event), &[_, seats_left, tickets, ref seats @ ..]) => {
                 let buyer = event.buyer(step, payment)?;
                 event.check_seats(step)?;
-                let price = if step.action == BUY_TICKET { event.terms.price } else { step.price };
-                let standing = Standing::Sold { paid: event.records_prices.then_some(price) };
-                take_seats(state, seats, Seat { account: buyer, standing })?;
+                if event.numbered {
+                    let price = if step.action == BUY_TICKET { event.terms.price } else { step.price };
+                    let standing = Standing::Sold { paid: event.records_prices.then_some(price) };
+                    take_seats(state, seats, Seat { account: buyer, standing })?;
+                }
                 state.debit(seats_left, step.amount, Reason::SoldOut)?;
                 hand_over(state, &event, tickets, step.amount)
             }
