@@ -56,12 +56,6 @@ impl Seat {
         self.standing == Standing::Lapsed || self.owner().is_none() && self.account == account
     }
 
-    /// Whether the cell `key` with this `value` will be shown otherwise later, though nothing writes it.
-    #[inline]
-    pub fn may_lapse(key: &Key, value: &[u8]) -> bool {
-        Self::lapse(key, value, u32::MAX).is_some()
-    }
-
     /// How a ticketing ledger whose time is `time_s` shows the stored `value` of any cell.
     #[inline]
     pub fn shown_at(key: &Key, value: Bytes, time_s: u32) -> Bytes {
