@@ -115,7 +115,7 @@ fn withhold(
             disputed.for_each(|(id, status)| *status = Err(reason(id)));
         }
         // This has the gateway ask for the status, and tell the client that it does not know unless it gets one.
-        (_, Response::Saved(verdicts)) => {
+        (_, Response::Saved(verdicts) | Response::SavedAndRan { verdicts, .. }) => {
             let disputed = verdicts.iter_mut().flatten().filter(|(id, _)| is_disputed(id));
             disputed.for_each(|(_, status)| *status = Status::Pruned);
         }

@@ -15,7 +15,7 @@ use crate::{
     gateway::Purpose,
     group::Group,
     plans,
-    watches::{Question, Watcher},
+    watches::{Question, Sent, Watcher},
 };
 
 const HEIGHT_WAIT_MS: u64 = 5_000;
@@ -209,14 +209,25 @@ impl Gateway {
         }
     }
 
+    /// Counts how a bundle has ended that was `sent` through this gateway.
+    pub(crate) fn count_outcome(
+        &mut self,
+        host: &mut dyn Host,
+        at: (BundleId, Name),
+        sent: Sent,
+        status: Status,
+    ) {
+        self.counts.end(&status);
+        self.note_wait(host, at, sent, status);
+        self.waste.note_outcome(sent, &status);
+    }
+
     /// Tells everyone who watches the bundle `id` that it is no longer pending.
     pub(crate) fn tell(&mut self, host: &mut dyn Host, id: BundleId, status: Status) {
         let Some(home) = self.config.network.home(&id) else { return };
         let Some(watch) = self.group(home).watches.remove(&id) else { return };
         if let Some(sent) = watch.sender {
-            self.counts.end(&status);
-            self.note_wait(host, (id, home), sent, status);
-            self.waste.note_outcome(sent, &status);
+            self.count_outcome(host, (id, home), sent, status);
         }
         for watcher in watch.watchers() {
             match watcher {

@@ -324,6 +324,8 @@ impl<L: Leader> Leadership<L> {
         // Rule 17: an expired single may have landed in a past that is lost. A builder group's answer waits out the doubt.
         let may_have_forgotten = cx.may_have_gone_back() && cx.saves_singles();
         let closes_ledger = cx.network.departures.under_way().next().is_some();
+        let mut own = outcomes.iter().peekable();
+        let ran = Vec::from_iter(verdicts.iter().map(|it| own.next_if(|(id, _)| *it == Ok(*id)).is_some()));
         self.tell(cx, (call, None), (ids, outcomes), watch, move |statuses| {
             // The rest of the call must not wait for the history store, so the gateway asks again for such an id.
             let unless_moved =
@@ -349,7 +351,12 @@ impl<L: Leader> Leadership<L> {
                         Ok((id, status))
                     }
                 });
-            Ok(Response::Saved(results.collect()))
+            Ok(match results.collect() {
+                verdicts if watch && ran.contains(&true) => {
+                    Response::SavedAndRan { verdicts, ran: ran.clone() }
+                }
+                verdicts => Response::Saved(verdicts),
+            })
         });
     }
 }

@@ -18,6 +18,9 @@ impl Response {
     pub(crate) fn fits(&self, request: &Request, network: &Network) -> bool {
         match (request, self) {
             (Request::Save { bundles, .. }, Self::Saved(verdicts)) => verdicts.len() == bundles.len(),
+            (Request::Save { bundles, .. }, Self::SavedAndRan { verdicts, ran }) => {
+                verdicts.len() == bundles.len() && ran.len() == bundles.len()
+            }
             (Request::Block(height), Self::Block(_)) => *height <= MAX_HEIGHT,
             (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
             (_, Self::Base { base, .. } | Self::Checked { base, .. }) => base.height <= MAX_HEIGHT,

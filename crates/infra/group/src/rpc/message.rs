@@ -317,6 +317,9 @@ pub enum Response {
     OpenBlock { height: u64, tip: Option<Box<SignedHeader>> },
     /// To `SettledRounds`.
     Rounds(Vec<RoundDecision>),
+    /// From format 11, to a `Save` that watches: as `Saved`, where some singles `ran` as this call saved them. Those are
+    /// final without being repeats, and get no notice.
+    SavedAndRan { verdicts: Vec<Result<(BundleId, Status), Refusal>>, ran: Vec<bool> },
 }
 
 /// A ledger's word on its part of a bundle. Steps are numbered within the bundle, from 1.
@@ -336,6 +339,15 @@ pub enum PartVerdict {
 }
 
 impl Response {
+    /// The verdicts of either answer to a [`Request::Save`].
+    pub fn saved(&self) -> Option<&[Result<(BundleId, Status), Refusal>]> {
+        if let Self::Saved(verdicts) | Self::SavedAndRan { verdicts, .. } = self {
+            Some(verdicts)
+        } else {
+            None
+        }
+    }
+
     /// Takes out whatever says that the group has never had a transaction or a part. It names every response, so that a
     /// new one must say whether it does.
     pub(crate) fn withhold_denials(&mut self) {
@@ -352,7 +364,7 @@ impl Response {
             // unused reference, a receipt that is not found, and its engine's denials.
             Self::Seen { .. } | Self::Trouble(_) | Self::Queried { .. } => {}
             // Nor is a single refused as expired meanwhile: see `Leadership::acknowledge`.
-            Self::Saved(_) => {}
+            Self::Saved(_) | Self::SavedAndRan { .. } => {}
             // These tell of what the group has.
             Self::Cancelled(CancelOutcome::Status(_) | CancelOutcome::NotSigner)
             | Self::Part(_)

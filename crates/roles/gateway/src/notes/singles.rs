@@ -22,7 +22,10 @@ pub(super) fn told_by<T>(event: &CallEvent<T>) -> Vec<NotedSingle> {
 
 fn in_answer(request: &Request, response: &Response) -> Vec<NotedSingle> {
     match (request, response) {
-        (Request::Save { bundles, .. }, Response::Saved(verdicts)) => iter::zip(bundles, verdicts)
+        (
+            Request::Save { bundles, .. },
+            Response::Saved(verdicts) | Response::SavedAndRan { verdicts, .. },
+        ) => iter::zip(bundles, verdicts)
             .filter_map(|(body, verdict)| {
                 let &(id, status) = verdict.as_ref().ok()?;
                 Some(NotedSingle { id, status, body: Some(body.clone()) })

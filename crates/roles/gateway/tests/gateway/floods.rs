@@ -17,6 +17,7 @@ enum Fate {
     Held,
     Expired,
     LandedBefore,
+    LandsAtOnce,
 }
 
 /// Who sends, how many a second, and the fate of its bundle with each number.
@@ -38,7 +39,13 @@ fn play(senders: &[Sender]) -> Vec<Vec<u64>> {
                 for asked in stage.all_asked(MONEY) {
                     *admitted[index].last_mut().unwrap() += asked.bundles().len() as u64;
                     let verdicts = asked.bundles().iter().map(|it| judge(it, &mut outcomes)).collect();
-                    stage.respond(&asked, Response::Saved(verdicts));
+                    let at_once = |it: &SignedBundle| it.bundle.salt.0[0] == Fate::LandsAtOnce as u8;
+                    let ran = Vec::from_iter(asked.bundles().iter().map(at_once));
+                    let response = match ran.contains(&true) {
+                        true => Response::SavedAndRan { verdicts, ran },
+                        false => Response::Saved(verdicts),
+                    };
+                    stage.respond(&asked, response);
                 }
             }
         }
@@ -52,7 +59,7 @@ fn judge(
     outcomes: &mut Vec<(BundleId, Status)>,
 ) -> Result<(BundleId, Status), Refusal> {
     let id = id_of(signed);
-    if signed.bundle.salt.0[0] == Fate::LandedBefore as u8 {
+    if signed.bundle.salt.0[0] >= Fate::LandedBefore as u8 {
         return Ok((id, APPLIED));
     }
     let failed = |reason| Status::Failed(Failure::at(1, MONEY, reason));
@@ -81,6 +88,16 @@ fn a_flood_is_cut_to_a_trickle_and_an_honest_client_at_its_address_loses_nothing
         assert_eq!(admitted[0][2..], [500; 4]);
         assert!((2..6).all(|second| admitted[1][second] + admitted[2][second] <= 4_100), "{admitted:?}");
     }
+}
+
+#[test]
+fn singles_that_land_as_they_are_saved_are_no_repeats() {
+    let admitted = play(&[
+        (client(1, 1), 10_000, |_| Fate::LandsAtOnce),
+        (client(2, 1), 40_000, |_| Fate::LandedBefore),
+    ]);
+    assert_eq!(admitted[0][2..], [10_000; 4]);
+    assert!(admitted[1][2..].iter().all(|&count| count <= 4_100), "{admitted:?}");
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl Node {
         for Sent { to, bytes, .. } in mem::take(&mut self.machine.sent) {
             match wire::decode(&bytes) {
                 Ok(Message::Notice { outcomes, .. }) => self.outcomes.extend(outcomes.iter().map(|it| it.1)),
-                Ok(Message::Answer { response: Response::Saved(saved), .. }) => {
+                Ok(Message::Answer { response: Response::SavedAndRan { verdicts: saved, .. }, .. }) => {
                     self.outcomes.extend(saved.iter().flatten().map(|it| it.1).filter(|it| it.is_final()));
                 }
                 Ok(Message::Answer { serial, response, .. }) if serial == self.serial => {

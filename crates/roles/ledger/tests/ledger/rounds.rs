@@ -493,3 +493,18 @@ fn singles_wait_briefly_for_a_decision_and_share_its_write() {
     net.wait_ms(10);
     assert!(matches!(net.answer(alone), Some(Response::Saved(_))), "no decision has come");
 }
+
+#[test]
+fn the_answer_to_a_save_tells_an_early_single_from_its_repeats() {
+    let mut net = start();
+    let single = net.sign(&ALICE, pay(&ALICE, 1)).to_signed();
+    let unfunded = net.sign(&BOB, pay(&BOB, 1000)).to_signed();
+    let bundles = vec![unfunded, single.clone(), single];
+    let save = Request::Save { bundles, watch: true, within_ms: Vec::new(), senders: Vec::new() };
+    let Response::SavedAndRan { verdicts, ran } = net.ask(gateway(), CASH, save.clone()) else {
+        panic!("none has run")
+    };
+    assert_eq!(ran, [false, true, false]);
+    assert!(matches!(verdicts[1], Ok((_, Status::Applied { .. }))) && verdicts[1] == verdicts[2]);
+    assert!(matches!(net.ask(gateway(), CASH, save), Response::Saved(again) if again == verdicts));
+}

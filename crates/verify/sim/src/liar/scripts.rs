@@ -43,7 +43,10 @@ impl Scripts {
     /// Notes what an honest node sends.
     pub(super) fn overhear(&mut self, network: &Network, (from, to): (NodeId, NodeId), message: &Message) {
         match message {
-            Message::Answer { response: Response::Saved(verdicts), .. } => {
+            Message::Answer {
+                response: Response::Saved(verdicts) | Response::SavedAndRan { verdicts, .. },
+                ..
+            } => {
                 self.foreign.extend(verdicts.iter().flatten().map(|&saved| (to, saved)));
             }
             Message::Call { serial, request, .. } if to.group == self.group => match &**request {
@@ -105,7 +108,7 @@ impl Scripts {
     pub(super) fn claim_success(&mut self, to: NodeId, message: &mut Message) {
         let Message::Answer { stamp, response, .. } = message else { return };
         match (response, self.foreign.get(&to)) {
-            (Response::Saved(verdicts), Some(&foreign)) => {
+            (Response::Saved(verdicts) | Response::SavedAndRan { verdicts, .. }, Some(&foreign)) => {
                 verdicts.fill(Ok(foreign));
                 self.notices_skipped += 1;
                 stamp.notices = stamp.notices.saturating_add(self.notices_skipped);

@@ -4,7 +4,7 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetReceipt, GetStatus, SendBundle},
 };
-use sb_group::{CLOCKS_DISAGREE, Message, Response};
+use sb_group::{CLOCKS_DISAGREE, Message};
 use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, Step};
 use sb_sim::Story;
 
@@ -101,7 +101,7 @@ fn a_send_whose_first_answer_is_lost_is_not_refused_by_a_ledger_that_is_ahead() 
     assert_eq!(story.send(&single), Err(CLOCKS_DISAGREE.into()));
     let mut is_first = true;
     story.lose(move |_, _, _, message| {
-        matches!(message, Some(Message::Answer { response: Response::Saved(_), .. }))
+        matches!(message, Some(Message::Answer { response, .. }) if response.saved().is_some())
             && std::mem::take(&mut is_first)
     });
     assert_eq!(story.ask(1, SendBundle { bundle: single.clone().into() }), Err(ApiError::OutcomeUnknown));

@@ -1,7 +1,7 @@
 //! Nodes that were down while the network was changed, and come back on their old files.
 
 use sb_client::{ApiError, api};
-use sb_group::{Message, Response};
+use sb_group::Message;
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Network, NodeId, Refusal, SignedBundle, Status, action::kind::PAYMENTS};
 use sb_sim::Story;
@@ -78,7 +78,8 @@ fn a_bundle_that_a_dying_leader_saved_is_not_refused_by_one_that_missed_its_ledg
     let (first, sale) = (story.leader(BUILDER), seats_paid_on_the_new_ledger(&mut story));
     story.kill_at(Point::AfterSave);
     story.lose(move |_, from, _, message| {
-        from == first && matches!(message, Some(Message::Answer { response: Response::Saved(_), .. }))
+        from == first
+            && matches!(message, Some(Message::Answer { response, .. }) if response.saved().is_some())
     });
 
     let id = story.send(&sale).unwrap();

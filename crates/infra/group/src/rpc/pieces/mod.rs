@@ -43,7 +43,7 @@ pub struct Piece {
 impl Response {
     /// Whether it tells what has become of bundles. Such an answer keeps its place among the notices.
     pub(crate) fn tells_statuses(&self) -> bool {
-        matches!(self, Self::Saved(_) | Self::Statuses(_) | Self::Cancelled(_))
+        self.saved().is_some() || matches!(self, Self::Statuses(_) | Self::Cancelled(_))
     }
 }
 
