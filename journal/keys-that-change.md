@@ -54,8 +54,7 @@ The design has an offline root key that alone may sign charters, and orders file
 
 A stolen operator's certificate does not need it, since that cannot seal. Against a thief of the authority's key who has not acted yet, it adds nothing. And a thief who has acted can have had the groups log
 anything: other members, a ledger, or a group's key whose secret only the thief has. The operator's file then contradicts the logs, whichever comes first in the order. A root that only kept the thief from writing a
-charter would look like a remedy and not be one. The remedy is a restore. A root becomes worth having with ledgers that other parties own, where it keeps the *operator* from speaking for an owner. `Charter` and `KeyChange`
-are lists that such a root can sign.
+charter would look like a remedy and not be one. The remedy is a restore. Only [a ledger of another party](ledgers-of-other-parties.md) has a root key, which keeps the *operator* from speaking for its owner.
 
 ## How it was checked
 

@@ -17,7 +17,7 @@ use crate::repository::Repository;
 use crate::stopped::ArchiveFolder;
 use crate::stored::{FrameSink, Stored};
 use crate::workers::Workers;
-use crate::{Credentials, Location, OutFolder, Summary, needed};
+use crate::{Credentials, Location, OutFolder, OwnersShare, Summary, needed};
 
 /// So many ranges of an archive's frames are written with one fsync.
 const RANGES_PER_WRITE: usize = 8;
@@ -149,7 +149,18 @@ impl Restorable {
             cut: &self.cut,
             random: rand::random(),
         };
-        self.read_frames(&|group, frames| Ok(disks.write_frames(group, frames)?))?;
+        let mut shares = BTreeMap::new();
+        for (&ledger, kept) in self.cut.groups.iter().filter(|&(&it, _)| file.is_owned(it)) {
+            shares.insert(
+                ledger,
+                OwnersShare::write(&OwnersShare::path_in(directory, ledger), &file, kept, disks.random)?,
+            );
+        }
+        self.read_frames(&|group, frames| match shares.get(&group) {
+            Some(share) => Ok(fetch::accept(share, frames.iter().cloned()).map(drop)?),
+            None if file.role(group).is_none() => Ok(()),
+            None => Ok(disks.write_frames(group, frames)?),
+        })?;
         self.workers.pool.install(|| file.members().into_par_iter().try_for_each(|id| Ok(disks.finish(id)?)))
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use sb_node::admin::{Admin, AdminError, Operation};
 use sb_node::deploy::{self, Deployment, EvmLedger, Host, Parting, Role, Sites};
-use sb_node::{EvmOpening, NetworkFile, OperatorFolder};
+use sb_node::{EvmOpening, NetworkFile, OperatorFolder, OwnerCharter};
 use sb_protocol::{Address, Name, NodeId, action::kind};
 
 use crate::output::{note, say};
@@ -106,6 +106,11 @@ enum Change {
         /// Its name.
         name: Name,
     },
+    /// Let the ledger of another party join, or make the change that its owner has signed.
+    Accept {
+        /// The `charter.toml` that the owner has sent.
+        charter: PathBuf,
+    },
     /// Take a ledger out of the network for good, with no bundle split. Receipts that have been fetched still verify.
     Leave(Leave),
     /// Add a builder group. It takes its share once every builder group has committed that.
@@ -166,7 +171,7 @@ struct Key {
     /// For a group, stop once the new key is announced, so that shops can learn it first. Repeat the command without this to go on.
     #[arg(long)]
     only_announce: bool,
-    /// For `authority`, hosts that are down. They come back only with a new copy of their folders.
+    /// For `authority`, hosts that are down, or other parties' ledgers with a replica down. They come back only with a new copy of their folders.
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     without: Vec<Name>,
 }
@@ -196,18 +201,18 @@ impl Leave {
 }
 
 #[derive(clap::Args)]
-struct Replicas {
+pub(crate) struct Replicas {
     /// How many replicas it is to have in all.
     #[arg(long = "replicas", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
-    count: u16,
+    pub(crate) count: u16,
     /// The host of each new one. The default is wherever there is most room.
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
-    on: Vec<Name>,
+    pub(crate) on: Vec<Name>,
 }
 
 /// Commands that leave the network file as it is.
 #[derive(clap::Subcommand)]
-enum Upkeep {
+pub(crate) enum Upkeep {
     /// Restart nodes one at a time, handing the lead over first.
     Restart {
         /// Only the nodes of these groups.
@@ -251,7 +256,7 @@ enum Upkeep {
 }
 
 #[derive(clap::Subcommand)]
-enum ArchiveUpkeep {
+pub(crate) enum ArchiveUpkeep {
     /// Give a group's archives its newest checkpoint, if they are too far behind to follow its log.
     Seed {
         /// The ledger or builder group.
@@ -339,6 +344,7 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
             deployment.add_ledger(name, kind, replicas.count, &replicas.on)?
         }
         Change::WithdrawLedger { name } => deployment.withdraw(name, Role::Ledger).map(|()| Vec::new())?,
+        Change::Accept { charter } => accept(&mut deployment, OwnerCharter::load(&charter)?)?,
         Change::Leave(leave) => deployment.close_ledger(leave.ledger, leave.parting())?,
         Change::WithdrawBuilderGroup { name } => {
             deployment.withdraw(name, Role::Builder).map(|()| Vec::new())?
@@ -407,22 +413,30 @@ fn warn_of_sites(before: &Sites, after: &Sites) {
 }
 
 /// Returns whether all of it was done. What is amiss with one group does not keep it from the others.
-async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) -> Result<bool> {
+pub(crate) async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience: Duration) -> Result<bool> {
     let (admin, file) = (operator.admin()?, NetworkFile::load(&operator.network_file())?);
+    let named = match &upkeep {
+        Upkeep::Restart { groups, .. } | Upkeep::Reload { groups } => groups.clone(),
+        Upkeep::Lead { node } | Upkeep::Rebuild { node } => vec![node.group],
+        Upkeep::Vouch { group, .. } => vec![*group],
+        Upkeep::SpreadLeaders | Upkeep::Archive(_) => Vec::new(),
+    };
+    named.into_iter().try_for_each(|group| operator.check_runs(&file, group)).map_err(anyhow::Error::msg)?;
     // These would pass over the nodes that an old folder lacks.
     if matches!(upkeep, Upkeep::Restart { .. } | Upkeep::Reload { .. }) {
         check_is_newest(&admin, &file).await?;
     }
     match upkeep {
         Upkeep::Restart { groups, on } => {
-            let mut nodes = Vec::from_iter(chosen(&file, &groups)?.into_iter().flat_map(|it| file.group(it)));
+            let mut nodes =
+                Vec::from_iter(chosen(operator, &file, &groups)?.into_iter().flat_map(|it| file.group(it)));
             if !on.is_empty() {
                 let there = Deployment::nodes_on_hosts(operator.clone(), &on)?;
                 nodes.retain(|id| there.contains(id));
             }
             return restart(operator, &admin, &file, &nodes, patience).await;
         }
-        Upkeep::Reload { groups } => return reload(&admin, &file, &groups).await,
+        Upkeep::Reload { groups } => return reload(&admin, &file, &chosen(operator, &file, &groups)?).await,
         Upkeep::SpreadLeaders => {
             for id in deploy::spread_leaders(&admin, &file, patience).await? {
                 say!("{id} now leads.")?;
@@ -491,7 +505,7 @@ async fn restart(
 
 async fn reload(admin: &Admin, file: &NetworkFile, groups: &[Name]) -> Result<bool> {
     let mut failures = 0;
-    for id in chosen(file, groups)?.into_iter().flat_map(|group| file.group(group)) {
+    for id in groups.iter().flat_map(|&group| file.group(group)) {
         failures += usize::from(admin.reload(id).await.inspect_err(|error| note!("{error}")).is_err());
     }
     if failures > 0 {
@@ -500,9 +514,16 @@ async fn reload(admin: &Admin, file: &NetworkFile, groups: &[Name]) -> Result<bo
     Ok(failures == 0)
 }
 
-/// With no groups named, all of them. The archives come first, and the gateways last.
-fn chosen(file: &NetworkFile, groups: &[Name]) -> Result<Vec<Name>> {
-    let mut all: Vec<Name> = file.groups().collect();
+fn accept(deployment: &mut Deployment, charter: OwnerCharter) -> Result<Vec<NodeId>> {
+    let (number, ledger, root) = (charter.number, charter.founding.ledger, charter.founding.root);
+    let awaited = deployment.accept(charter)?;
+    note!("Charter {number} of {ledger} is accepted. Its owner's root key is {root}.");
+    Ok(awaited)
+}
+
+/// With no groups named, all that are its own. The archives come first, and the gateways last.
+fn chosen(operator: &OperatorFolder, file: &NetworkFile, groups: &[Name]) -> Result<Vec<Name>> {
+    let mut all: Vec<Name> = file.groups().filter(|&it| operator.check_runs(file, it).is_ok()).collect();
     for group in groups {
         ensure!(all.contains(group), "there is no group {group}");
     }

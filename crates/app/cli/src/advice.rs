@@ -24,10 +24,15 @@ pub(crate) fn advice(operator: &OperatorFolder, file: &NetworkFile, answers: &[&
     let survey = Survey { file, answers };
     let (led, leaderless): (Vec<Name>, _) =
         file.network.groups().partition(|&group| survey.of(group).any(|it| it.role.leading || it.role.ready));
-    let remedies: Vec<_> = leaderless.into_iter().map(|group| (group, survey.remedy(group))).collect();
+    let remedies: Vec<_> = leaderless
+        .into_iter()
+        .filter(|&it| !file.awaits_consent(it))
+        .map(|group| (group, survey.remedy(group)))
+        .collect();
     // A restore takes every group back, so no override is of use then.
     let needs_restore = remedies.iter().any(|(_, remedy)| matches!(remedy, Remedy::Restore(_)));
     let for_groups = remedies.into_iter().map(|(group, remedy)| match remedy {
+        Remedy::Override(_) if file.is_owned(group) => format!("{group} cannot serve: have its owner start or override it"),
         Remedy::Override(_) | Remedy::Restore(_) if !Deployment::exists(operator) => format!(
             "{group} cannot serve: start its replicas on their own disks. Only a network that `init` has laid out \
              can be recovered from its archives"

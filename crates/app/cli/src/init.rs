@@ -57,6 +57,15 @@ impl Recipe {
     }
 }
 
+pub(crate) fn check_issuer(issuer: Address) -> Result<()> {
+    ensure!(
+        issuer != PLACEHOLDER,
+        "`issuer` is the example's placeholder, whose key nobody has, so it could never hand over: \
+         put the address that `superbuilder key new` prints"
+    );
+    Ok(())
+}
+
 pub(crate) fn run(
     Arguments { description, out, scenario, set, vector_signatures }: Arguments,
 ) -> Result<ExitCode> {
@@ -79,11 +88,7 @@ pub(crate) fn run(
             }
             let issuer =
                 description.issuer.context("`issuer` is missing: somebody must be able to issue money")?;
-            ensure!(
-                issuer != PLACEHOLDER,
-                "`issuer` is the example's placeholder, whose key nobody has, so it could never hand over: \
-                 put the address that `superbuilder key new` prints"
-            );
+            check_issuer(issuer)?;
             let genesis = Genesis {
                 issuer,
                 creators: description.creators.clone(),

@@ -21,6 +21,7 @@ mod lookups;
 mod node;
 mod output;
 mod overriding;
+mod owner;
 mod receipt;
 mod report;
 mod restore;
@@ -103,6 +104,8 @@ enum Command {
     Indexer(indexer::Arguments),
     /// Change a network while it runs.
     Admin(admin::Arguments),
+    /// Run a ledger of your own in another party's network.
+    Owner(owner::Arguments),
     /// Copy what is new in a running network's archives, and the operator's folder, to a folder or an S3 store.
     Backup(backup::Arguments),
     /// Lay a whole network out again, from a backup or from surviving archives, so that no bundle is split.
@@ -153,6 +156,7 @@ fn run(Cli { command, parent, logging }: Cli, extensions: Extensions) -> Result<
         Command::Host(arguments) => block_on(host::run(arguments)),
         Command::Indexer(arguments) => block_on(indexer::run(arguments)),
         Command::Admin(arguments) => block_on(admin::run(arguments)),
+        Command::Owner(arguments) => block_on(owner::run(arguments)),
         Command::Backup(arguments) => backup::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
     }

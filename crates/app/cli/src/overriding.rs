@@ -20,6 +20,13 @@ pub(crate) struct Arguments {
     /// Then give the group as many replicas as it had, on its old hosts if those are up.
     #[arg(long)]
     grow: bool,
+    #[command(flatten)]
+    risks: Risks,
+}
+
+/// What whoever overrides a group can take upon itself.
+#[derive(clap::Args)]
+pub(crate) struct Risks {
     // Gain: a ledger that lost its disks while it was cut off from its archives serves again. Not measured. Off because
     // the singles that it answered meanwhile are then gone. Turn it on when the command has listed them, and no disk
     // that has them can be brought back. Journal: journal/archives-as-nodes.md.
@@ -31,11 +38,24 @@ pub(crate) struct Arguments {
     // key was stolen and the archives are intact. Journal: journal/archives-as-nodes.md.
     /// Declare that a thief made the marks of this lead, which a refusal has named. If not, bundles can be split.
     #[arg(long, value_name = "LEAD")]
-    forged: Vec<u64>,
+    pub(crate) forged: Vec<u64>,
+}
+
+impl Risks {
+    /// Lists the singles of `group` that may be `lost`, and refuses unless that is accepted.
+    pub(crate) fn consent(&self, group: Name, lost: &LostSingles) -> Result<()> {
+        print_losses(lost)?;
+        ensure!(
+            self.accept_data_loss,
+            "nothing is given up yet, and {group} stays stopped. Start what is down, and repeat the command on the replica \
+             with the newest disk. If nothing more can be started, add --accept-data-loss"
+        );
+        Ok(())
+    }
 }
 
 pub(crate) async fn run(arguments: Arguments, mut deployment: Deployment, patience: Duration) -> Result<()> {
-    let Arguments { node, on, grow, accept_data_loss, forged } = arguments;
+    let Arguments { node, on, grow, risks } = arguments;
     let chosen = match on {
         Some(host) => {
             deployment.replica_for_override(node.parse().context("with --on, name a group")?, host)?
@@ -44,18 +64,9 @@ pub(crate) async fn run(arguments: Arguments, mut deployment: Deployment, patien
             node.parse().context("name a replica, such as payments-0/2, or a group and a host with --on")?
         }
     };
-    let consent = |lost: &LostSingles| {
-        print_losses(lost)?;
-        ensure!(
-            accept_data_loss,
-            "nothing is given up yet, and {} stays stopped. Start what is down, and repeat the command on the replica \
-             with the newest disk. If nothing more can be started, add --accept-data-loss",
-            chosen.group
-        );
-        Ok(())
-    };
+    let consent = |lost: &LostSingles| risks.consent(chosen.group, lost);
     let leader = deployment
-        .override_group(Override { chosen, grows_back: grow, forged: &forged, patience }, consent)
+        .override_group(Override { chosen, grows_back: grow, forged: &risks.forged, patience }, consent)
         .await?;
     let (group, missing) = (leader.group, deployment.missing_replicas(leader.group));
     say!("{group} is recovered, and {leader} leads it.")?;

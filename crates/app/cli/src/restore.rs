@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use sb_backup::{Location, OutFolder, Restorable};
+use sb_backup::{Location, OutFolder, OwnersShare, Restorable};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::Name;
 
@@ -13,7 +13,7 @@ use crate::backup::Store;
 use crate::output::say;
 use crate::status::Operator;
 
-const WARNING: &str = "\
+pub(crate) const WARNING: &str = "\
 Whatever the network did after the cut is lost, also what it acknowledged or called final. No bundle is split.
 An id that was alive after the cut, and has left no trace, will read as in_doubt.";
 
@@ -47,7 +47,7 @@ pub(crate) struct Arguments {
     operator: Operator,
 }
 
-fn name_and_address(text: &str) -> Result<(Name, String)> {
+pub(crate) fn name_and_address(text: &str) -> Result<(Name, String)> {
     let (name, address) = text.split_once('=').context("expected NAME=ADDRESS")?;
     Ok((name.parse()?, address.into()))
 }
@@ -101,6 +101,13 @@ fn advise(out: &Path) -> Result<()> {
     )?;
     if !file.founding.is_empty() || file.announcement.is_some() {
         say!("5. A group was being added: run `superbuilder admin finish`.")?;
+    }
+    for &ledger in file.owners.keys().filter(|&&it| file.awaits_consent(it)) {
+        say!(
+            "{ledger} belongs to another party, and bundles wait for it. Send its owner {}, and run `superbuilder admin accept` \
+             on the charter that comes back.",
+            OwnersShare::path_in(out, ledger).display()
+        )?;
     }
     Ok(())
 }

@@ -5,10 +5,10 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use sb_client::api::GetStatus;
 use sb_node::admin::{AdminError, Health, NodeStatus};
-use sb_node::deploy::{Deployment, Sites};
+use sb_node::deploy::{Deployment, Ownership, Sites};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId};
 
@@ -32,7 +32,13 @@ pub(crate) struct Operator {
 
 impl Operator {
     pub(crate) fn open(&self) -> Result<OperatorFolder> {
-        Ok(OperatorFolder::open(&self.operator)?)
+        let folder = OperatorFolder::open(&self.operator)?;
+        ensure!(
+            folder.owned_ledger().is_none(),
+            "{} is an owner's folder: use `superbuilder owner`",
+            self.operator.display()
+        );
+        Ok(folder)
     }
 }
 
@@ -47,6 +53,8 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     format: Format,
 }
+
+const COLUMNS: [&str; 7] = ["group", "ready", "leader", "on", "height", "pending", "state"];
 
 type Statuses = BTreeMap<NodeId, Result<NodeStatus, AdminError>>;
 
@@ -84,6 +92,9 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .chain(broken_links(&statuses))
         .chain(file.network.ledgers.iter().filter_map(|ledger| different_policies(ledger.name, &statuses)))
         .chain(unfinished(&file))
+        .chain(file.owners.keys().filter(|&&it| file.awaits_consent(it)).map(|ledger| {
+            format!("{ledger} waits for its owner to consent to the restore: run `superbuilder admin accept` on that charter")
+        }))
         .chain(unretired_keys(&file, &only_announced))
         .chain(file.network.departures.under_way().filter(|it| !only_closed.contains(it)).map(|ledger| {
             format!("{ledger} is closed, and has yet to leave: run `superbuilder admin finish`, unless the command still runs")
@@ -106,7 +117,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
             say!("{ledger} is closed, and leaves once you run `superbuilder admin leave {ledger}`")?;
         }
         say!("{}\n{}\n", signatures(&statuses), versions(&statuses, &file))?;
-        print_row(["group", "ready", "leader", "on", "height", "pending", "state"].map(String::from))?;
+        print_row(COLUMNS.map(String::from))?;
         file.network
             .groups()
             .chain([NodeId::GATEWAYS])
@@ -115,6 +126,35 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         say!("\n{}", crate::room::report(&file, &Vec::from_iter(statuses.values().flatten())).join("\n"))?;
         say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     }
+    Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The same for the ledger of one `owner`.
+pub(crate) fn of_owner(owner: &Ownership) -> Result<ExitCode> {
+    let (ledger, file, statuses, charter) = (owner.ledger(), owner.file(), owner.answers(), owner.charter());
+    say!("network {}, revision {}", file.network.name, file.network.revision)?;
+    say!(
+        "charter {}, root key {}, first key {}\n",
+        charter.number,
+        charter.founding.root,
+        charter.founding.key
+    )?;
+    if file.network.departures.is_closed(ledger) {
+        say!(
+            "{ledger} {}.",
+            if file.network.departures.has_left(ledger) { "has left" } else { "is closed" }
+        )?;
+    }
+    print_row(COLUMNS.map(String::from))?;
+    print_group(ledger, statuses, file)?;
+    let troubles: Vec<String> = statuses
+        .iter()
+        .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, file)?)))
+        .chain(broken_links(statuses))
+        .chain(different_policies(ledger, statuses))
+        .chain(owner.awaited().map(|awaited| format!("It waits for {awaited}")))
+        .collect();
+    say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -243,7 +283,7 @@ fn print_group(group: Name, statuses: &Statuses, file: &NetworkFile) -> Result<(
         group.to_string(),
         format!("{ready} of {}", members.len()),
         of_leader(&|leader| Some(leader.id.number.to_string())),
-        of_leader(&|leader| Some(file.nodes[&leader.id].address.clone())),
+        of_leader(&|leader| Some(file.nodes.get(&leader.id)?.address.clone())),
         gauge("height"),
         gauge("pending"),
         of_leader(&|leader| {

@@ -56,9 +56,15 @@ impl Opening {
         if !ledgers.contains_key(&(ledger, kind)) {
             let rulebook = Rulebook::standard();
             let rules = rulebook.of_kind(kind).expect("the kind is built in");
-            let counters = rules.opening(&self.sample, ledger).counters.filter(|&(_, amount)| amount > 0);
-            let counters = counters.map(|(key, amount)| (key, wire::encode(&amount).into()));
             let genesis = self.files.genesis_of(ledger, self.genesis.clone())?;
+            // The ledger of another party has none of the network's accounts.
+            let sample = if genesis.users.is_empty() && genesis.other_account_count() == 0 {
+                &genesis
+            } else {
+                &self.sample
+            };
+            let counters = rules.opening(sample, ledger).counters.filter(|&(_, amount)| amount > 0);
+            let counters = counters.map(|(key, amount)| (key, wire::encode(&amount).into()));
             let sampled = counters.chain(rules.opening(&genesis, ledger).cells).collect();
             ledgers
                 .insert((ledger, kind), Arc::new(Values { sampled, imported: self.files.imported(ledger)? }));

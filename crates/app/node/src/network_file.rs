@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::IgnoredAny};
 use crate::deploy::Role;
 use crate::files::{self, InFile, SetupError};
 use crate::opening_file::OpeningFile;
-use crate::{Balances, EvmGenesis, FormatSwitch, Identity};
+use crate::{Balances, EvmGenesis, FormatSwitch, Identity, OwnerCharter};
 
 /// No bundle lives long enough for a longer slot or delay to be of use.
 const MAX_TIME_MS: u64 = Network::LONGEST_LIFETIME_S as u64 * 1000;
@@ -71,6 +71,12 @@ pub struct NetworkFile {
     /// The changes of the operator's own keys.
     #[serde(default, skip_serializing_if = "Charters::is_empty")]
     pub charters: Charters,
+    /// The certificate of the operator's first authority, for the hosts of other parties. It is there once the network has had any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub operator_authority: Option<String>,
+    /// The newest charter of each ledger that belongs to another party.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub owners: BTreeMap<Name, OwnerCharter>,
     /// What clients also see.
     pub network: Network,
     /// The only nodes that are let in: taking one out revokes its certificate.
@@ -171,6 +177,8 @@ impl NetworkFile {
             authorities: BTreeMap::new(),
             history: None,
             charters: Charters::default(),
+            operator_authority: None,
+            owners: BTreeMap::new(),
             network,
             nodes: BTreeMap::new(),
         }
@@ -187,9 +195,10 @@ impl NetworkFile {
 
     /// What `ledger` opens with, given the network's `genesis`.
     pub fn genesis_of(&self, ledger: Name, genesis: Genesis) -> Genesis {
-        match self.authorities.get(&ledger) {
-            Some(authority) => authority.over(genesis),
-            None => genesis,
+        match (self.owners.get(&ledger), self.authorities.get(&ledger)) {
+            (Some(charter), _) => charter.founding.genesis(),
+            (_, Some(authority)) => authority.over(genesis),
+            _ => genesis,
         }
     }
 
@@ -236,7 +245,8 @@ impl NetworkFile {
     /// After a restore, how many ledgers there are before the first that may have been lost and added again.
     pub(crate) fn fixed_places(&self) -> Option<usize> {
         let ledgers = self.network.ledgers.iter();
-        self.restored.then(|| ledgers.take_while(|it| !self.authorities.contains_key(&it.name)).count())
+        let was_added = |name| self.authorities.contains_key(&name) || self.is_owned(name);
+        self.restored.then(|| ledgers.take_while(|it| !was_added(it.name)).count())
     }
 
     /// Checks the contents, and replaces the file in one step.
@@ -323,9 +333,9 @@ impl NetworkFile {
         Known { network: &self.network, founding: &self.founding, seal_check }
     }
 
-    /// Whether its seal fits, and is by the key `first` or by one that charters lead to from that.
+    /// Whether its seal fits, and is by the key `first` or by one that charters lead to from that. No seal stands in for an owner's word.
     fn is_sealed_under(&self, first: PublicKey) -> bool {
-        self.first_sealer() == Some(first) && self.check_seal().is_ok()
+        self.first_sealer() == Some(first) && self.check_seal().is_ok() && self.check_owners().is_ok()
     }
 
     /// The key that has sealed the network's first file. It tells this network from any other, for good.
@@ -462,6 +472,10 @@ impl NetworkFile {
         if !self.network.departures.is_empty() {
             meaning.extend(wire::encode(&("departures", &self.network.departures)));
         }
+        if self.operator_authority.is_some() || !self.owners.is_empty() {
+            let owners = ("owners", &self.operator_authority, &self.owners);
+            meaning.extend(serde_json::to_vec(&owners).expect("its keys are strings"));
+        }
         if self.restored {
             meaning.extend(wire::encode(&"restored"));
         }
@@ -537,7 +551,9 @@ impl NetworkFile {
                 return Err(format!("`name`: {group} is taken"));
             }
             match (network.members(group).is_none_or(<[u16]>::is_empty), network.departures.has_left(group)) {
-                (true, false) => return Err(format!("`members` of {group} is empty")),
+                (true, false) if !self.awaits_consent(group) => {
+                    return Err(format!("`members` of {group} is empty"));
+                }
                 (false, true) => return Err(format!("{group} has left, and can have no `members`")),
                 _ => {}
             }
@@ -548,6 +564,7 @@ impl NetworkFile {
         self.check_archives()?;
         self.check_key_changes()?;
         self.check_departures()?;
+        self.check_owners()?;
         for id in self.members() {
             Identity::Node(id).certified_name(network.name).map_err(|error| format!("`name`: {error}"))?;
             let endpoint = self.nodes.get(&id).ok_or(format!("`nodes.\"{id}\"` is missing"))?;
@@ -681,7 +698,7 @@ impl NetworkFile {
         } else if let Some(group) = old.groups().find(|&group| self.moves_log_of(group, next)) {
             Err(format!("`archives`: the log of {group} stays with the set that has it"))
         } else {
-            Ok(())
+            self.check_owners_stay(next)
         }
     }
 

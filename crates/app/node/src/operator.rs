@@ -1,5 +1,5 @@
 //! The folders of a deployment: the operator's, which holds every secret, and each host's, which
-//! holds only those of its own nodes.
+//! holds only those of its own nodes. The owner of a ledger has a folder like the operator's, with the secrets of that ledger.
 //!
 //! ```text
 //! operator/                       a host/
@@ -23,7 +23,9 @@ use crate::files::{self, InFile, SetupError};
 use crate::restored::LAID_OUT;
 use crate::rpc::RpcConfig;
 use crate::tls::{REVISION_SUFFIX, authority_digest};
-use crate::{Credentials, FormatSwitch, GroupSecrets, Identity, Listen, NetworkFile, NodeConfig};
+use crate::{
+    Credentials, FormatSwitch, GroupSecrets, Identity, Listen, NetworkFile, NodeConfig, OwnerCharter,
+};
 
 pub(crate) const NETWORK: &str = "network.toml";
 /// The network file as a command last saved it, against which an edit by hand is checked.
@@ -39,21 +41,30 @@ pub(crate) const GROUP_KEY: &str = "group.key";
 pub(crate) const CONFIG: &str = "node.toml";
 pub(crate) const GENESIS: &str = "genesis.bin";
 pub(crate) const DATA: &str = "data";
+/// Only an owner's folder has it: the newest charter that it has signed.
+pub(crate) const OWN_CHARTER: &str = "charter.toml";
 
 /// The operator's folder: the network's authority, the groups' keys and the newest network file.
 #[derive(Debug, Clone)]
 pub struct OperatorFolder {
     path: PathBuf,
     network: Name,
+    /// In the folder of another party, its ledger.
+    owned: Option<Name>,
 }
 
 impl OperatorFolder {
     /// Makes a new authority for `network`, and the operator's own certificate.
     pub fn create(path: &Path, network: Name) -> Result<Self, SetupError> {
+        Self::create_for(path, network, None)
+    }
+
+    /// The same for the operator, or for the party by which a ledger is `owned`.
+    pub(crate) fn create_for(path: &Path, network: Name, owned: Option<Name>) -> Result<Self, SetupError> {
         if [NETWORK, SAVED_NETWORK].iter().any(|name| path.join(name).exists()) {
             return Err(SetupError::new(path, "there is a network here already"));
         }
-        let folder = Self { path: path.to_owned(), network };
+        let folder = Self { path: path.to_owned(), network, owned };
         folder.make_authority()?;
         Ok(folder)
     }
@@ -79,7 +90,10 @@ impl OperatorFolder {
         let key = KeyPair::generate_for(&rcgen::PKCS_ED25519).in_file(key_file)?;
         let certificate = self.authority().self_signed(&key).in_file(key_file)?;
         files::write_secret(key_file, &key.serialize_pem())?;
-        files::write_secret(identity, &self.issue(key_file, Identity::Operator, 0)?)?;
+        files::write_secret(
+            identity,
+            &self.issue(key_file, self.owned.map_or(Identity::Operator, Identity::Owner), 0)?,
+        )?;
         Ok((key, certificate.pem()))
     }
 
@@ -96,7 +110,7 @@ impl OperatorFolder {
 
     /// The files of the authority that issues certificates by `file`: its key, and the operator's certificate from it.
     fn issuer_files(&self, file: &NetworkFile) -> [PathBuf; 2] {
-        match file.charters.in_use().filter(|it| it.authority.is_some()) {
+        match file.charters.in_use().filter(|it| it.authority.is_some() && self.owned.is_none()) {
             Some(charter) => {
                 ["key", "pem"].map(|it| charter_key_in(&self.path, charter.revision).with_extension(it))
             }
@@ -107,6 +121,7 @@ impl OperatorFolder {
     /// A new certificate for the node `id` of `file`, and its key, in PEM.
     pub(crate) fn certify(&self, file: &NetworkFile, id: NodeId) -> Result<String, SetupError> {
         let [key_file, _] = self.issuer_files(file);
+        self.check_runs(file, id.group).in_file(&key_file)?;
         self.issue(&key_file, Identity::Node(id), file.network.revision)
     }
 
@@ -148,7 +163,25 @@ impl OperatorFolder {
         // A command that is killed in its save can leave only the saved file. The next change mends that.
         let file = [NETWORK, SAVED_NETWORK].into_iter().find(|name| path.join(name).exists());
         let network = NetworkFile::load(&path.join(file.unwrap_or(NETWORK)))?.network.name;
-        Ok(Self { path: path.canonicalize().in_file(path)?, network })
+        let charter = Some(path.join(OWN_CHARTER)).filter(|it| it.exists());
+        let owned = charter.map(|it| OwnerCharter::load(&it)).transpose()?.map(|it| it.founding.ledger);
+        Ok(Self { path: path.canonicalize().in_file(path)?, network, owned })
+    }
+
+    /// The ledger of its party, unless that is the operator.
+    pub fn owned_ledger(&self) -> Option<Name> {
+        self.owned
+    }
+
+    /// Refuses unless the nodes of `group` are its party's.
+    pub fn check_runs(&self, file: &NetworkFile, group: Name) -> Result<(), String> {
+        match self.owned {
+            Some(own) if own != group => Err(format!("{group} is not this owner's: it has only {own}")),
+            None if file.is_owned(group) => Err(format!(
+                "{group} belongs to another party, so only its owner can do that, with `superbuilder owner`"
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Where it is.
@@ -165,7 +198,9 @@ impl OperatorFolder {
     pub fn admin(&self) -> Result<Admin, SetupError> {
         let file = NetworkFile::load(&self.network_file())?;
         let [_, identity] = self.issuer_files(&file);
-        Ok(Admin::new(Credentials::load_by(&file, &self.path.join(AUTHORITY), &identity)?, file.nodes))
+        let credentials = Credentials::load_by(&file, &self.path.join(AUTHORITY), &identity)?;
+        let nodes = file.nodes.into_iter().filter(|(id, _)| self.owned.is_none_or(|own| id.group == own));
+        Ok(Admin::new(credentials, nodes.collect()))
     }
 
     /// Signs `file`, with a key that follows from the authority's. Every copy of this folder has it, and no host does.
@@ -189,8 +224,16 @@ impl OperatorFolder {
     /// Makes `file` that of a restored network. It keeps its format if it can, so that the last release can still run it.
     pub(crate) fn note_restore(&self, file: &mut NetworkFile) -> Result<(), SetupError> {
         file.restored = true;
+        if file.operator_authority.is_some() {
+            file.operator_authority = Some(self.authority_certificate()?);
+        }
         file.charters.note_restore();
         file.check_runnable().or_else(|_| self.switch_to_newest_format(file))
+    }
+
+    /// That of its first authority, in PEM.
+    pub(crate) fn authority_certificate(&self) -> Result<String, SetupError> {
+        files::read_text(&self.path.join(AUTHORITY))
     }
 
     /// The key that is to seal `file`.
@@ -288,13 +331,13 @@ impl OperatorFolder {
     }
 
     fn authority(&self) -> CertificateParams {
-        let mut authority = subject(format!("{} authority", self.network));
+        let mut authority = subject(format!("{} authority", self.owned.unwrap_or(self.network)));
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority
     }
 
     /// A certificate and its key, from the authority whose key is in `file`.
-    fn issue(&self, file: &Path, holder: Identity, revision: u64) -> Result<String, SetupError> {
+    pub(crate) fn issue(&self, file: &Path, holder: Identity, revision: u64) -> Result<String, SetupError> {
         let issuer = Issuer::new(self.authority(), read_authority_key(file)?);
         let name = holder.certified_name(self.network).in_file(file)?.to_str().into_owned();
         let mut claims = subject(format!("{holder} of {}", self.network));
@@ -424,7 +467,7 @@ impl HostFolder {
         self.node_folder(id).join(LAID_OUT)
     }
 
-    fn discard_laid_out_data(&self, id: NodeId) -> Result<(), SetupError> {
+    pub(crate) fn discard_laid_out_data(&self, id: NodeId) -> Result<(), SetupError> {
         let path = self.laid_out_data(id);
         // No node must be given a part of it.
         let doomed = path.with_extension("discarded");

@@ -88,8 +88,9 @@ impl Node {
                 .policy
                 .make(&self.file.network)
                 .map_err(|problem| SetupError::new(&self.config_file, problem))?,
-            genesis: Box::new(move || {
-                Ok(file.genesis_of(ledger, file.read_genesis(&genesis).map_err(io::Error::other)?))
+            genesis: Box::new(move || match file.owners.get(&ledger) {
+                Some(charter) => Ok(charter.founding.genesis()),
+                None => Ok(file.genesis_of(ledger, file.read_genesis(&genesis).map_err(io::Error::other)?)),
             }),
         };
         self.run(|host, _| Ok(holding(sb_ledger::start(config, self.disk(), host)?, &secrets)))

@@ -68,6 +68,8 @@ pub mod since {
     pub const SHEETS: u16 = 11;
     /// A ledger can leave.
     pub const DEPARTURES: u16 = 11;
+    /// A ledger can belong to another party.
+    pub const OWNERS: u16 = 11;
     /// A network file can set `round_ms`, which splits each slot's link into rounds.
     pub const ROUNDS: u16 = 11;
     /// Blocks are shelved in the [`packed`](crate::packed) form, and statuses without what their neighbours share.

@@ -74,6 +74,9 @@ pub struct StandardPolicy {
     pub deny: BTreeSet<Address>,
     /// Likewise, steps about these events or items.
     pub deny_assets: BTreeSet<Name>,
+    /// If set, a bundle that touches any other ledger than these is vetoed as *never*.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub partners: Option<BTreeSet<Name>>,
     /// How much a block may hold.
     pub block_size: BlockSize,
     /// The order of the parts in each batch of a link.
@@ -108,7 +111,10 @@ impl Policy for StandardPolicy {
     }
 
     fn review(&mut self, ledger: Name, link: LinkAt, bundle: &CheckedBundle) -> Option<Veto> {
-        if !self.allows(ledger, bundle) {
+        let are_partners = |partners: &BTreeSet<Name>| {
+            bundle.ledgers().iter().all(|it| *it == ledger || partners.contains(it))
+        };
+        if !self.allows(ledger, bundle) || !self.partners.as_ref().is_none_or(are_partners) {
             return Some(Veto::Never);
         }
         let draw = || Hasher::new("draw").name(ledger).number(link.height).bytes(&bundle.id.0).finish().0;

@@ -30,6 +30,7 @@ mod nodes;
 mod old_disks;
 mod operators;
 mod overrides;
+mod owners;
 mod settings;
 mod sites;
 mod small_print;

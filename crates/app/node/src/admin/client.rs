@@ -76,6 +76,11 @@ impl Admin {
         Ok(status)
     }
 
+    /// The network file of the node's host.
+    pub(crate) async fn network_file(&self, node: NodeId) -> Result<NetworkFile, AdminError> {
+        self.call(node, &Request::NetworkFile).await
+    }
+
     /// Asks all of `nodes` at once.
     pub async fn statuses(
         &self,

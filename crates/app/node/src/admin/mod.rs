@@ -1,8 +1,9 @@
-//! The admin port: mutual TLS for the operator alone, then one line of JSON each way for each request.
+//! The admin port: mutual TLS for the operator and the node's own party alone, then one line of JSON each way for each request.
 
 mod client;
 mod export;
 mod reservation;
+mod rights;
 mod server;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ const MAX_LINE_BYTES: u64 = 16 << 20;
 pub enum Request {
     /// Answered with a [`NodeStatus`].
     Status,
+    /// Answered with the [`NetworkFile`] of its host.
+    NetworkFile,
     /// Reads the network file, the policy and a gateway's public certificate again.
     Reload,
     /// Replaces the network file, then reloads.

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, oneshot};
 use tokio_rustls::server::TlsStream;
 
 use super::reservation::Reservation;
-use super::{Request, read_line, write_line};
+use super::{Request, read_line, rights, write_line};
 use crate::files;
 use crate::host::Snare;
 use crate::listener::{self, within};
@@ -54,12 +54,19 @@ impl<P: Hosted> AdminServer<P> {
     }
 
     async fn serve_one(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        let (mut stream, request) =
+        let (mut stream, caller, request) =
             within(REQUEST_PATIENCE, self.credentials.while_trusting(self.hear(socket))).await?;
+        if let Err(why) = self.check_right(caller, &request).await {
+            return write_line(&mut stream, &Err::<(), _>(why)).await;
+        }
         let outcome = match request {
             Request::Status => {
                 let status = self.remote.with_core(|core| core.status()).await;
                 return write_line(&mut stream, &Ok::<_, String>(status)).await;
+            }
+            Request::NetworkFile => {
+                let file = self.remote.with_core(|core| core.file.clone()).await;
+                return write_line(&mut stream, &Ok::<_, String>(&*file)).await;
             }
             Request::LostSingles { skip } => {
                 let page = self.remote.call(move |process, _| first_page(process.lost_singles(skip)));
@@ -105,14 +112,31 @@ impl<P: Hosted> AdminServer<P> {
         write_line(&mut stream, &outcome).await
     }
 
-    async fn hear(&self, socket: TcpStream) -> io::Result<(Stream, Request)> {
+    async fn hear(&self, socket: TcpStream) -> io::Result<(Stream, Identity, Request)> {
         let (stream, caller, purpose) = self.credentials.accept(socket).await?;
-        if (caller, purpose) != (Identity::Operator, Purpose::Admin) {
+        if matches!(caller, Identity::Node(_)) || purpose != Purpose::Admin {
             return Err(refusal(format!("{caller} may not administer this node")));
         }
         let mut stream = BufReader::new(stream);
         let request = read_line(&mut stream).await?;
-        Ok((stream, request))
+        Ok((stream, caller, request))
+    }
+
+    /// A party may ask anything of its own nodes.
+    async fn check_right(&self, caller: Identity, request: &Request) -> Result<(), String> {
+        match (caller, self.credentials.identity(), self.credentials.owned_ledger()) {
+            (Identity::Operator, _, None) => Ok(()),
+            (Identity::Owner(ledger), _, Some(own)) if ledger == own => Ok(()),
+            (Identity::Operator, Identity::Node(id), Some(ledger)) => {
+                let charter = self.remote.with_core(move |core| core.file.owners.get(&ledger).cloned()).await;
+                rights::check_operators_request(
+                    request,
+                    id,
+                    &charter.ok_or(format!("{ledger} has been withdrawn"))?,
+                )
+            }
+            (_, own, _) => Err(format!("{caller} may not administer {own}")),
+        }
     }
 
     /// A published file is saved before it is used, so that a restart never takes the node back.
@@ -160,7 +184,7 @@ impl<P: Hosted> AdminServer<P> {
             let config = NodeConfig::load(&path)?;
             let new = Credentials::parse(
                 file.network.name,
-                &file.charters,
+                Some(&file),
                 &config.authority,
                 (&config.identity, &identity),
             )?;

@@ -37,7 +37,7 @@ async fn advance_seeding(admin: &Admin, file: &NetworkFile, leader: &NodeStatus)
 }
 
 /// A builder group's `leader` counts nothing as archived while it awaits a ledger, however well its archives are.
-fn witness_awaited_by(file: &NetworkFile, leader: &NodeStatus) -> Option<String> {
+pub(super) fn witness_awaited_by(file: &NetworkFile, leader: &NodeStatus) -> Option<String> {
     let is_awaited =
         |it: &Name| leader.role.gauges.get(&format!("{AWAITED_GAUGE}{{ledger=\"{it}\"}}")) == Some(&1.0);
     let (group, ledger) = (leader.id.group, file.network.ledgers.iter().map(|it| it.name).find(is_awaited)?);

@@ -151,7 +151,12 @@ impl Deployment {
     /// For the issuer, one that is down is passed over: a key that is still the issuer of all the others has not been retired.
     async fn present_rights(&self, genesis: &Genesis) -> Result<Rights> {
         let (admin, mut rights) = (self.admin()?, Rights::default());
-        let ledgers = self.file.network.serving_ledgers().map(|ledger| ledger.name);
+        let ledgers = self
+            .file
+            .network
+            .serving_ledgers()
+            .map(|ledger| ledger.name)
+            .filter(|&it| !self.file.is_owned(it));
         let (own, stock): (Vec<_>, Vec<_>) =
             ledgers.filter(|it| !self.file.founding.contains(it)).partition(|&it| self.has_own_genesis(it));
         let asked = if stock.is_empty() { own } else { stock };

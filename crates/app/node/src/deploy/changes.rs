@@ -120,13 +120,14 @@ impl Deployment {
     /// Revokes one replica or archive, and gives its group a new one: on `hosts`, or wherever there is most room.
     pub fn replace_replica(&mut self, old: NodeId, hosts: &[Name]) -> Result<Vec<NodeId>> {
         ensure!(!old.is_gateway() && self.file.nodes.contains_key(&old), "there is no replica {old}");
+        self.check_runs(old.group)?;
         ensure!(!self.is_leaving(old), "{old} is being replaced already: run `superbuilder admin finish`");
         self.check_spared(old)?;
         let added = self.keeping_spread(old.group, hosts, |it| it.replace(&[old], hosts))?;
         self.save_revision().map(|()| added)
     }
 
-    fn check_spared(&self, old: NodeId) -> Result<()> {
+    pub(super) fn check_spared(&self, old: NodeId) -> Result<()> {
         if let Some(set) = self.file.archives.named(old.group) {
             return self.check_archive_spared(set, old);
         }
@@ -157,7 +158,7 @@ impl Deployment {
         }
     }
 
-    fn begin_leaving(&mut self, id: NodeId) {
+    pub(super) fn begin_leaving(&mut self, id: NodeId) {
         self.estate.leaving.insert(id, self.file.nodes[&id].clone());
         // A gateway or an archive is in no group's log, and is revoked at once.
         if !self.file.is_replica(id) {
@@ -178,6 +179,8 @@ impl Deployment {
     pub(super) fn way_on(&self, group: Name) -> &'static str {
         if self.file.founding.contains(&group) {
             "start its replicas, or withdraw it"
+        } else if self.file.is_owned(group) {
+            "have its owner start, override or restore it"
         } else if self.file.archives.named(group).is_some() {
             "start its other archives, or vouch for them"
         } else {
@@ -188,6 +191,7 @@ impl Deployment {
     /// Brings `group`, or the gateways, up to `replicas` nodes.
     pub fn add_replicas(&mut self, group: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
         ensure!(self.role(group)? != Role::Archive, "a set of archives keeps its size");
+        self.check_runs(group)?;
         let present = self.staying(group).len();
         ensure!(usize::from(replicas) > present, "{group} has {present} replicas already");
         let count = usize::from(replicas) - present;
@@ -260,14 +264,18 @@ impl Deployment {
         self.save_new_ledger(ledger.name).map(|()| added)
     }
 
-    fn place_ledger(&mut self, name: Name, kind: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
+    pub(super) fn check_may_add_ledger(&self, name: Name, kind: Name) -> Result<()> {
         self.check_name_is_free(name)?;
         if let Some(other) = self.file.new_ledger() {
             bail!(
                 "{other} is still being added: first run `admin finish`, or `admin withdraw-ledger {other}`"
             );
         }
-        self.check_kind(kind)?;
+        self.check_kind(kind)
+    }
+
+    fn place_ledger(&mut self, name: Name, kind: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
+        self.check_may_add_ledger(name, kind)?;
         self.file.network.ledgers.push(LedgerInfo { name, kind, key: NO_KEY_YET, members: Vec::new() });
         let added = self.grow(name, replicas.into(), hosts)?;
         self.begin_founding(name)?;
@@ -333,6 +341,7 @@ impl Deployment {
         self.file.authorities.remove(&name);
         self.file.network.key_changes.0.remove(&name);
         self.file.network.departures.0.remove(&name);
+        self.file.owners.remove(&name);
     }
 
     /// Revokes all the replicas of the group `name`, and takes its log from the archives.

@@ -15,9 +15,12 @@ use crate::tls::{digest_of_authority, has_issued};
 
 impl Deployment {
     /// Announces a new charter for [`Deployment::finish`], unless one is under way. Every node must answer, except those on
-    /// the hosts `without`.
+    /// the hosts, or of the other parties' ledgers, `without`.
     pub fn change_authority(&mut self, without: &[Name]) -> Result<()> {
-        without.iter().try_for_each(|&name| self.host(name).map(drop))?;
+        without
+            .iter()
+            .filter(|&&it| !self.file.is_owned(it))
+            .try_for_each(|&name| self.host(name).map(drop))?;
         if self.file.charters.under_way().is_some() {
             tracing::info!("a change of the authority is under way, and this command finishes that");
             self.estate.excused.extend(without);
@@ -38,14 +41,19 @@ impl Deployment {
     }
 
     fn first_unexcused(&self) -> Option<NodeId> {
-        let is_excused = |id| self.host_of(id).is_some_and(|host| self.estate.excused.contains(&host.name));
+        let is_excused = |id| self.whereabouts(id).is_some_and(|it| self.estate.excused.contains(&it));
         self.silent.iter().copied().find(|&id| !is_excused(id))
     }
 
+    /// The name by which the operator can excuse `id`: its host's or, if it is another party's, its ledger's.
+    fn whereabouts(&self, id: NodeId) -> Option<Name> {
+        self.host_of(id).map(|host| host.name).or(self.file.is_owned(id.group).then_some(id.group))
+    }
+
     fn way_round(&self, id: NodeId) -> String {
-        let without = self.host_of(id).map(|host| {
-            format!(", or run `superbuilder admin change-key authority --without {}`", host.name)
-        });
+        let without = self
+            .whereabouts(id)
+            .map(|name| format!(", or run `superbuilder admin change-key authority --without {name}`"));
         format!("start it{}", without.unwrap_or_default())
     }
 
@@ -81,7 +89,12 @@ impl Deployment {
     /// Gives one to each node that answers with an old one. Returns what to wait for, if there was any such node.
     async fn hand_out_certificates(&self, admin: &Admin) -> Result<Option<String>> {
         let (issuer, mut awaited) = (self.later_issuer().map(digest_of_authority).transpose()?, None);
-        for id in self.answers.iter().filter(|it| it.issuer != issuer).map(|it| it.id) {
+        for id in self
+            .answers
+            .iter()
+            .filter(|it| it.issuer != issuer && !self.file.is_owned(it.id.group))
+            .map(|it| it.id)
+        {
             let but = match self.host_of(id) {
                 Some(_) => admin
                     .certify(id, self.operator.certify(&self.file, id)?)

@@ -8,6 +8,7 @@ use sb_group::UNFINISHED_GAUGE;
 use sb_protocol::{Departure, Name, NodeId, Reference, format::since};
 use serde::{Deserialize, Serialize};
 
+use super::archives::witness_awaited_by;
 use super::{Deployment, ROUND_PATIENCE, Role, persist};
 use crate::OperatorFolder;
 use crate::admin::{Admin, NodeStatus};
@@ -25,27 +26,29 @@ pub enum Parting {
 }
 
 impl Deployment {
-    /// Closes `ledger`, unless it is closed. Returns its replicas, for [`Deployment::finish`].
+    /// Closes `ledger`, unless it is closed. Returns the nodes for [`Deployment::finish`].
     pub fn close_ledger(&mut self, ledger: Name, parting: Parting) -> Result<Vec<NodeId>> {
         ensure!(self.role(ledger)? == Role::Ledger, "{ledger} is no ledger, and only a ledger can leave");
-        let is_closed = self.file.network.departures.is_closed(ledger);
-        if !is_closed {
+        let was_closed = self.file.network.departures.is_closed(ledger);
+        self.close(ledger, parting)?;
+        if was_closed { self.save_estate() } else { self.save_revision() }?;
+        let is_awaited = self.has_majority(ledger, None) || parting == Parting::Unasked;
+        // Only the group counts, and after a restore it may have no replica.
+        Ok(Vec::from_iter(is_awaited.then_some(NodeId { group: ledger, number: 0 })))
+    }
+
+    pub(super) fn close(&mut self, ledger: Name, parting: Parting) -> Result<()> {
+        if !self.file.network.departures.is_closed(ledger) {
             self.check_may_close(ledger)?;
         }
-        let serves = self.has_majority(ledger, None);
         ensure!(
-            serves || parting != Parting::OnceSettled,
+            self.has_majority(ledger, None) || parting != Parting::OnceSettled,
             "{ledger} has no ready majority, and may have parts to settle: {}. If it is gone for good, add --even-if-down",
             self.way_on(ledger)
         );
         self.estate.partings.insert(ledger, parting);
-        if is_closed {
-            self.save_estate()?;
-        } else {
-            self.file.network.departures.0.insert(ledger, Departure::Closed);
-            self.save_revision()?;
-        }
-        Ok(if serves || parting == Parting::Unasked { self.staying(ledger) } else { Vec::new() })
+        self.file.network.departures.0.insert(ledger, Departure::Closed);
+        Ok(())
     }
 
     fn check_may_close(&self, ledger: Name) -> Result<()> {
@@ -65,7 +68,7 @@ impl Deployment {
             "{ledger} is the last open ledger, and a network needs one"
         );
         ensure!(
-            Reference::usual_keeper(network) != Some(ledger),
+            Reference::usual_keeper(network) != Some(ledger) || self.file.is_owned(ledger),
             "{ledger} keeps every reference that names no ledger, so bundles on the other ledgers need it"
         );
         if let Some(group) =
@@ -124,6 +127,9 @@ impl Deployment {
                 return Some(format!("{group} to end the bundles that it has saved for {ledger}"));
             }
             // A builder group that is in doubt archives nothing until it has heard the very ledger that is down.
+            if let Some(awaited) = self.leader(group).and_then(|it| witness_awaited_by(&self.file, it)) {
+                return Some(awaited);
+            }
             if !self.has_archived(admin, group).await {
                 return self
                     .protection_awaits(group)

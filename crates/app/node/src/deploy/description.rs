@@ -5,12 +5,14 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use sb_protocol::{Address, Name};
 use serde::{Deserialize, Serialize};
 
 use super::Shape;
-use crate::{EvmOpening, Listen, SetupError, files};
+use crate::{Endpoint, EvmOpening, Listen, NodeConfig, SetupError, Switches, files};
+
+const PORTS_PER_NODE: u16 = 4;
 
 /// The hosts and groups of a network that is yet to be founded. `deploy/example.toml` shows every key.
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -89,7 +91,41 @@ impl Default for HostSettings {
 }
 
 impl HostSettings {
-    pub(super) fn listen(&self, host: &Host) -> Listen {
+    /// Puts them into the `config` of a new node on `host`. On a volume, its data directory is to have this name.
+    pub(super) fn apply_to(&self, config: &mut NodeConfig, host: &Host, data_name: &str) {
+        config.listen = self.listen(host);
+        config.vector_signatures = self.vector_signatures;
+        config.client_hints = self.client_hints;
+        config.lab = self.lab.then(Switches::default);
+        if let Some(root) = &self.data {
+            config.data = root.join(data_name);
+        }
+    }
+
+    /// The ports of a new node on `host`, after any of those that are `taken`.
+    pub(super) fn next_endpoint<'a>(
+        &self,
+        host: &Host,
+        role: Role,
+        taken: impl Iterator<Item = &'a Endpoint>,
+    ) -> Result<Endpoint> {
+        let taken = taken.filter(|it| it.address == host.address).map(|it| it.peer_port);
+        let first = taken.max().map_or(self.base_port, |last| last + PORTS_PER_NODE);
+        ensure!(
+            first.checked_add(PORTS_PER_NODE).is_some(),
+            "`hosts.base_port` leaves too few ports on {}",
+            host.name
+        );
+        Ok(Endpoint {
+            address: host.address.clone(),
+            peer_port: first,
+            admin_port: first + 1,
+            monitor_port: first + 2,
+            rpc_port: (role == Role::Gateway).then_some(first + 3),
+        })
+    }
+
+    fn listen(&self, host: &Host) -> Listen {
         let public = host.listen.or(host.address.parse().ok()).unwrap_or(Ipv6Addr::UNSPECIFIED.into());
         let interface = |port| if self.expose.contains(&port) { public } else { Ipv4Addr::LOCALHOST.into() };
         Listen {
@@ -153,6 +189,16 @@ impl Role {
     pub fn is_replica(self) -> bool {
         matches!(self, Self::Ledger | Self::Builder)
     }
+}
+
+/// Gives some of the `hosts` new `addresses`.
+pub(super) fn move_hosts(hosts: &mut [Host], addresses: &BTreeMap<Name, String>) -> Result<()> {
+    for (&name, address) in addresses {
+        let host = hosts.iter_mut().find(|host| host.name == name);
+        let host = host.with_context(|| format!("there is no host {name}"))?;
+        (host.address, host.listen) = (address.clone(), host.listen.filter(|it| it.is_unspecified()));
+    }
+    check_hosts(hosts)
 }
 
 pub(super) fn check_hosts(hosts: &[Host]) -> Result<()> {

@@ -24,8 +24,9 @@ impl Deployment {
         self.check_all_can_switch_rounds()?;
         self.save()?;
         self.lock = None;
-        let sizes: BTreeMap<Name, usize> =
-            nodes.into_iter().flatten().map(|id| (id.group, self.staying(id.group).len())).collect();
+        let is_recovering = |group| self.file.owners.get(&group).is_some_and(|it| it.recovers_on.is_some());
+        let size_of = |group| if is_recovering(group) { 1 } else { self.staying(group).len() };
+        let sizes = BTreeMap::from_iter(nodes.into_iter().flatten().map(|id| (id.group, size_of(id.group))));
         let (mut silent, mut last_busy) = (Vec::new(), Instant::now());
         let finished = persist(patience, async || {
             let mut turn = Self::take_turn(self.operator.clone())?;
@@ -135,10 +136,14 @@ impl Deployment {
             self.advance_announcement(&admin).await?;
         }
         let unkeyed = self.hand_out_secrets(&admin).await?;
-        if let Some(awaited) = self.spread_revision(&admin).await {
+        if let Some(awaited) = self.spread_revision(&admin, is_concerned).await {
             return Ok(Some(awaited));
         }
         self.note_commits()?;
+        self.follow_owners(&admin).await?;
+        if self.file.network.revision != revision {
+            return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
+        }
         let charter_awaits = self.advance_charter(&admin).await?.filter(|_| only.is_none());
         let key_awaits = match self.file.network.revision == revision {
             true => charter_awaits.or(self.advance_key_changes(&admin, is_concerned).await?),
@@ -152,7 +157,11 @@ impl Deployment {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
         let mut kept_out = None;
-        if let Some(new) = self.file.new_ledger().filter(|&new| self.founding_awaits(new).is_none()) {
+        if let Some(new) = self
+            .file
+            .new_ledger()
+            .filter(|&new| !self.file.is_owned(new) && self.founding_awaits(new).is_none())
+        {
             kept_out = self.check_inheritance(new).await.transpose().map(|why| (new, why));
             self.estate.inheritance.take_if(|_| kept_out.is_none());
         }
@@ -195,6 +204,12 @@ impl Deployment {
         let patience = ELECTION_PATIENCE + Duration::from_millis(2 * self.file.network.slot_ms);
         let mut removed = Vec::new();
         for &id in self.estate.leaving.keys() {
+            // Another party's replicas remove none until they have the charter that says so.
+            if self.file.is_owned(id.group)
+                && self.answers.iter().any(|it| it.id.group == id.group && it.file != self.file.revision())
+            {
+                continue;
+            }
             let (staying, answers) =
                 (self.staying(id.group), self.answers.iter().filter(|it| it.id.group == id.group));
             let may_serve = answers.clone().any(|it| it.role.ready) || leaders::can_elect(answers);
@@ -220,11 +235,15 @@ impl Deployment {
         self.save().map(|()| true)
     }
 
-    /// Gives the file to the nodes that lack it, and waits for the leaders to commit it.
-    async fn spread_revision(&self, admin: &Admin) -> Option<String> {
+    /// Gives the file to the nodes that lack it, and waits for the leaders to commit it. Another party's ledger holds up
+    /// only a command that `is_concerned` with it.
+    async fn spread_revision(&self, admin: &Admin, is_concerned: impl Fn(&Name) -> bool) -> Option<String> {
         let revision = self.file.network.revision;
+        let is_awaited = |group: &Name| !self.file.is_owned(*group) || is_concerned(group);
         let behind = self.answers.iter().filter(|status| status.revision != revision);
-        let behind: Vec<NodeId> = behind.map(|status| status.id).collect();
+        let (behind, unawaited): (Vec<NodeId>, _) =
+            behind.map(|status| status.id).partition(|id| is_awaited(&id.group));
+        self.publish(admin, unawaited).await;
         let mut awaited = if self.estate.is_held_back {
             let first = self.first_builder();
             let archives = self.protection_awaits(first).filter(|_| self.has_committed(first));
@@ -232,7 +251,11 @@ impl Deployment {
         } else if !behind.is_empty() {
             format!("the nodes to take revision {revision}")
         } else {
-            let mut led = self.file.network.groups().filter(|&group| self.leader(group).is_some());
+            let mut led = self
+                .file
+                .network
+                .groups()
+                .filter(|&group| is_awaited(&group) && self.leader(group).is_some());
             format!("{} to commit revision {revision}", led.find(|&group| !self.has_committed(group))?)
         };
         awaited.extend(self.publish(admin, behind).await.pop_first().map(|(_, it)| format!(", but {it}")));
@@ -289,6 +312,13 @@ impl Deployment {
     }
 
     pub(super) fn how_to_start(&self, id: NodeId) -> Option<String> {
+        if self.file.is_owned(id.group) {
+            let file = self.operator.network_file();
+            return Some(format!(
+                "its owner to start {id}. If no replica of it runs, send the owner {}",
+                file.display()
+            ));
+        }
         let host = self.host_of(id)?;
         if !self.estate.provisioned.contains(&id) {
             return Some(format!(
@@ -307,7 +337,7 @@ impl Deployment {
         if let Some(id) = self.estate.leaving.keys().find(|id| id.group == group) {
             return Some(format!("{id} to be removed. If {group} has stopped, {}", self.way_on(group)));
         }
-        let wanted = self.file.network.members(group)?;
+        let wanted = self.file.network.members(group).filter(|it| !it.is_empty())?;
         let to_start = |number| self.to_start(NodeId { group, number });
         let is_founding = self.file.founding.contains(&group);
         let leader = self.leader(group).and_then(|status| status.role.replica.as_ref());

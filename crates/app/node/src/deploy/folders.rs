@@ -7,7 +7,7 @@ use sb_protocol::{Name, NodeId};
 
 use super::{Deployment, Host};
 use crate::files::{self, InFile};
-use crate::{HostFolder, NetworkFile, Switches};
+use crate::{HostFolder, NetworkFile};
 
 impl Deployment {
     /// Whether a node's files are still to be written, and may be.
@@ -46,6 +46,7 @@ impl Deployment {
 
     /// Writes the files of a node again, with its peers' settings. A group that has lost them all could never come back otherwise.
     pub fn write_node(&mut self, id: NodeId) -> Result<()> {
+        self.check_runs(id.group)?;
         let Some(path) = self.config_file(id) else { return self.write_left_behind(id) };
         ensure!(!path.exists(), "{} exists", path.display());
         self.estate.provisioned.remove(&id);
@@ -127,13 +128,7 @@ impl Deployment {
             let inherited = self.inherited_settings(id)?;
             self.operator.provision(folder, &self.file, id, |config| {
                 inherited.apply_to(config);
-                config.listen = settings.listen(host);
-                config.vector_signatures = settings.vector_signatures;
-                config.client_hints = settings.client_hints;
-                config.lab = settings.lab.then(Switches::default);
-                if let Some(root) = &settings.data {
-                    config.data = root.join(data_name);
-                }
+                settings.apply_to(config, host, &data_name);
             })?;
             files::remove(&self.settings_file(id))?;
             tracing::debug!("wrote {}", folder.node_folder(id).display());
@@ -146,7 +141,8 @@ impl Deployment {
     pub(super) fn discard_keys(&self) -> Result<()> {
         for host in self.hosts() {
             let (folder, own) = (self.folder(host.name), self.nodes_on(host));
-            for (&group, &given_out) in &self.estate.numbers {
+            for (&group, &given_out) in self.estate.numbers.iter().filter(|&(&it, _)| !self.file.is_owned(it))
+            {
                 for id in (0..given_out).map(|number| NodeId { group, number }).filter(|id| !own.contains(id))
                 {
                     let is_kept = self.file.nodes.contains_key(&id) && folder.has_run(id);

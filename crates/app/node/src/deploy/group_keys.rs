@@ -20,6 +20,7 @@ impl Deployment {
             role.is_replica(),
             "{group} has no key of its own: only ledgers and builder groups do. `change-key authority` renews every certificate"
         );
+        self.check_runs(group)?;
         let has_waited = self.estate.only_announced.remove(&group);
         self.estate.only_announced.extend(only_announced.then_some(group));
         if let Some((_, change)) = self.file.network.key_changes.under_way().find(|&(it, _)| it == group) {
@@ -79,7 +80,7 @@ impl Deployment {
 
     /// A node that was left on a replaced machine may be a thief's, and would be given the new secret.
     pub(super) fn check_all_have_hosts(&self, nodes: &[NodeId]) -> Result<()> {
-        match nodes.iter().find(|&&id| self.host_of(id).is_none()) {
+        match nodes.iter().find(|&&id| self.host_of(id).is_none() && !self.file.is_owned(id.group)) {
             Some(id) => bail!(
                 "{id} is still on a machine that was replaced, and would get the new key: first revoke it"
             ),
@@ -99,7 +100,10 @@ impl Deployment {
         for status @ &NodeStatus { id, .. } in &self.answers {
             let lacks_one =
                 self.file.network.key_changes.of(id.group).iter().any(|it| !holds(status, it.key));
-            if lacks_one && (self.host_of(id).is_some() || self.is_chosen(id)) {
+            if lacks_one
+                && !self.file.is_owned(id.group)
+                && (self.host_of(id).is_some() || self.is_chosen(id))
+            {
                 let given = admin.hold_keys(id, self.operator.group_secrets(&self.file, id.group)?).await;
                 let but = given.err().map(|error| format!(", but {error}")).unwrap_or_default();
                 awaited.insert(id, format!("{id} to hold the new key{but}"));
@@ -170,7 +174,8 @@ impl Deployment {
         let mut reach =
             Reach::of(said(&|it| it == group), said(&|it| self.file.network.builder(it).is_some()));
         // A builder group may have saved more than the replicas that answer have applied.
-        let now_s = self.answers.iter().map(|it| it.time_ms.div_ceil(1000)).max().unwrap_or(0);
+        let trusted = self.answers.iter().filter(|it| !self.file.is_owned(it.id.group));
+        let now_s = trusted.map(|it| it.time_ms.div_ceil(1000)).max().unwrap_or(0);
         let by_clock_s =
             u32::try_from(now_s).unwrap_or(u32::MAX).saturating_add(self.file.network.max_lifetime_s);
         reach.expiry_s = reach.expiry_s.max(by_clock_s);

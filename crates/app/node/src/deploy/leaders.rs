@@ -270,7 +270,8 @@ pub async fn spread_leaders(admin: &Admin, file: &NetworkFile, patience: Duratio
     let leader = |group| {
         Some((group, NodeStatus::leader(statuses.iter().filter(|status| status.id.group == group))?.id))
     };
-    let present: BTreeMap<Name, NodeId> = file.network.groups().filter_map(leader).collect();
+    let present: BTreeMap<Name, NodeId> =
+        file.network.groups().filter(|&it| !file.is_owned(it)).filter_map(leader).collect();
     let candidates: Vec<NodeId> =
         statuses.iter().filter(|status| status.role.ready).map(|status| status.id).collect();
 
@@ -298,8 +299,10 @@ pub async fn spread_leaders(admin: &Admin, file: &NetworkFile, patience: Duratio
     for &leader in planned.values() {
         make_leader(admin, file, leader, patience).await?;
     }
-    if let Some(group) =
-        file.network.groups().find(|it| !present.contains_key(it) && !file.founding.contains(it))
+    if let Some(group) = file
+        .network
+        .groups()
+        .find(|it| !present.contains_key(it) && !file.founding.contains(it) && !file.is_owned(*it))
     {
         ensure!(!present.is_empty(), "no group has a leader");
         tracing::warn!("{group} has no leader, and was left out");

@@ -14,7 +14,7 @@ use super::Deployment;
 use crate::NetworkFile;
 use crate::admin::{NodeStatus, Standing};
 
-/// Numbers of revisions, by group.
+/// Numbers of revisions, by group. Another party's ledger has none, or its word could stop every command.
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Milestones {
@@ -31,7 +31,7 @@ impl Milestones {
         // A group that is withdrawn leaves its name free.
         self.changed.retain(|&group, _| new.role(group).is_some() && !new.network.departures.has_left(group));
         self.committed.retain(|&group, _| !new.network.departures.has_left(group));
-        for group in new.groups().filter(|&group| group != NodeId::GATEWAYS) {
+        for group in new.groups().filter(|&group| group != NodeId::GATEWAYS && !new.is_owned(group)) {
             let has_lost_one = old.group(group).iter().any(|id| !new.nodes.contains_key(id));
             let is_founded = old.founding.contains(&group) && !new.founding.contains(&group);
             if has_lost_one || is_founded || is_confirmed && new.network.builder(group).is_some() {
@@ -45,7 +45,12 @@ impl Deployment {
     /// Records which groups have committed the file.
     pub(super) fn note_commits(&mut self) -> Result<()> {
         let revision = self.file.network.revision;
-        let mut groups: Vec<Name> = self.file.network.groups().filter(|&it| self.has_committed(it)).collect();
+        let mut groups: Vec<Name> = self
+            .file
+            .network
+            .groups()
+            .filter(|&it| !self.file.is_owned(it) && self.has_committed(it))
+            .collect();
         let committed = &mut self.estate.milestones.committed;
         groups.retain(|&group| committed.insert(group, revision) != Some(revision));
         if groups.is_empty() { Ok(()) } else { self.save_estate() }
@@ -80,7 +85,10 @@ impl Deployment {
             }
         }
         let heard_by = |gateways| {
-            let nodes = self.answers.iter().filter(|status| status.id.is_gateway() == gateways);
+            let nodes = self
+                .answers
+                .iter()
+                .filter(|status| status.id.is_gateway() == gateways && !self.file.is_owned(status.id.group));
             nodes.map(|it| it.revision.max(it.role.committed.map_or(0, |it| it.number))).max()
         };
         // A gateway would pass the file on to the replicas of its host.

@@ -30,6 +30,8 @@ mod leaders;
 mod migrate;
 mod milestones;
 mod overrides;
+mod owned;
+mod ownership;
 mod placement;
 mod recovery;
 mod settings;
@@ -50,6 +52,7 @@ pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use milestones::Milestones;
 use overrides::Intent;
 pub use overrides::Override;
+pub use ownership::{LedgerDescription, Ownership};
 pub use recovery::{LostSingles, Singles};
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
@@ -243,7 +246,7 @@ impl Deployment {
     /// Asks the nodes how they are doing, and refuses to go on if any knows a file that this folder does not,
     /// or if they have been put back to a time that it cannot bring them forward from.
     /// Those that are leaving may be a thief's, and are not asked, unless an override has chosen them.
-    /// Nor is a file believed that the operator has not sealed.
+    /// Nor is a file believed that the operator has not sealed, or that another party shows.
     async fn survey(&mut self) -> Result<()> {
         let own = self.file.revision();
         (self.silent, self.answers) = Default::default();
@@ -257,7 +260,9 @@ impl Deployment {
             let committed = status.role.committed.filter(|it| !self.estate.issued.contains(&it.digest));
             let ahead = Some(status.file).filter(|it| it.number > own.number);
             let mut unknown = committed.into_iter().chain(ahead);
-            if let Some(Revision { number, .. }) = unknown.find(|&it| self.file.has_sealed(it)) {
+            if let Some(Revision { number, .. }) =
+                unknown.find(|&it| !self.file.is_owned(id.group) && self.file.has_sealed(it))
+            {
                 let path = self.operator.network_file();
                 bail!(
                     "{} is out of date: {id} has another revision {number}. Use the newest operator's folder",
@@ -392,6 +397,11 @@ impl Deployment {
     fn host_of(&self, id: NodeId) -> Option<&Host> {
         let endpoint = self.file.nodes.get(&id).filter(|_| !self.is_leaving(id))?;
         self.hosts().iter().find(|host| host.address == endpoint.address)
+    }
+
+    /// Refuses to do for `group` what only its owner may.
+    fn check_runs(&self, group: Name) -> Result<()> {
+        self.operator.check_runs(&self.file, group).map_err(anyhow::Error::msg)
     }
 
     /// Refuses to give a new group the `name` of another.

@@ -11,9 +11,10 @@ use anyhow::{Result, bail, ensure};
 use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::recovery::{LostSingles, is_led};
-use super::{Deployment, Revision, persist};
-use crate::NetworkFile;
+use super::recovery::{LostSingles, Overseer, is_led};
+use super::{Deployment, Revision, ask, persist};
+use crate::admin::{Admin, Operation};
+use crate::{NetworkFile, OperatorFolder};
 
 /// What an operator asks of an override.
 #[derive(Debug, Clone, Copy)]
@@ -51,6 +52,7 @@ impl Deployment {
     ) -> Result<NodeId> {
         let Override { chosen, patience, .. } = request;
         let group = chosen.group;
+        self.check_runs(group)?;
         let is_given_out = self.estate.numbers.get(&group).is_some_and(|&count| chosen.number < count);
         ensure!(self.file.is_replica(chosen) && is_given_out, "there is no replica {chosen}");
         let has_recovered = !self.is_led(group) && {
@@ -77,7 +79,7 @@ impl Deployment {
         self.carry_on(request)
     }
 
-    fn is_led(&self, group: Name) -> bool {
+    pub(super) fn is_led(&self, group: Name) -> bool {
         is_led(self.answers.iter().filter(|status| status.id.group == group))
     }
 
@@ -96,20 +98,9 @@ impl Deployment {
         Ok(!self.publish(&self.admin()?, self.file.members()).await.contains_key(&chosen))
     }
 
-    /// Gives the newest file to a chosen replica that `has` another, and says whether it may begin. It may have been
-    /// away when the command began, or another command may have made a change since.
-    pub(super) async fn inform_chosen(&self, request: Override<'_>, has: Revision) -> Result<bool> {
-        if NetworkFile::load(&self.operator.network_file())?.revision() == has {
-            return Ok(true);
-        }
-        let mut turn = self.await_turn().await?;
-        turn.survey().await?;
-        turn.begin_override(request).await
-    }
-
-    /// The same, for a replica that is about to go on. That is noted in the same turn as the files are compared, so
+    /// Gives the newest file to a chosen replica that `has` another, and says whether it may go on. That is noted in the same turn as the files are compared, so
     /// that no gateway is added which it has not fenced.
-    pub(super) async fn allow_recovery(&self, request: Override<'_>, has: Revision) -> Result<bool> {
+    async fn allow_recovery(&self, request: Override<'_>, has: Revision) -> Result<bool> {
         let mut turn = self.await_turn().await?;
         if turn.file.revision() != has {
             turn.survey().await?;
@@ -129,6 +120,7 @@ impl Deployment {
     /// A group whose machines are all gone is overridden on that.
     pub fn replica_for_override(&mut self, group: Name, host: Name) -> Result<NodeId> {
         ensure!(self.role(group)?.is_replica(), "{group} is neither a ledger nor a builder group");
+        self.check_runs(group)?;
         if let Some(present) = self.nodes_on(self.host(host)?).into_iter().find(|id| id.group == group) {
             return Ok(present);
         }
@@ -154,6 +146,18 @@ impl Deployment {
             !self.estate.is_held_back || group == first,
             "{first} has yet to commit a new group's place: first run `superbuilder admin finish`"
         );
+        Ok(())
+    }
+
+    /// Notes that an owner is to recover its ledger, so that [`Deployment::finish`] confirms and concludes that.
+    pub(super) fn prepare_for_owner(&mut self, request: Override) -> Result<()> {
+        let chosen = request.chosen;
+        ensure!(
+            self.file.nodes.contains_key(&chosen),
+            "{chosen} has been revoked: its owner must choose another"
+        );
+        self.check_recoverable(chosen.group)?;
+        self.note_intent(request);
         Ok(())
     }
 
@@ -281,5 +285,38 @@ impl Deployment {
     /// How many fewer replicas `group` has than before it was overridden.
     pub fn missing_replicas(&self, group: Name) -> usize {
         self.estate.sizes.get(&group).map_or(0, |size| size.saturating_sub(self.staying(group).len()))
+    }
+}
+
+impl Overseer for Deployment {
+    fn view(&self) -> (&OperatorFolder, &NetworkFile) {
+        (&self.operator, &self.file)
+    }
+
+    fn start_advice(&self, id: NodeId) -> Option<String> {
+        self.how_to_start(id)
+    }
+
+    fn has_chosen(&self, id: NodeId) -> bool {
+        self.is_chosen(id)
+    }
+
+    /// Gives the newest file to a chosen replica that `has` another, and says whether it may begin. It may have been
+    /// away when the command began, or another command may have made a change since.
+    async fn may_begin(&self, request: Override<'_>, has: Revision) -> Result<bool> {
+        if NetworkFile::load(&self.operator.network_file())?.revision() == has {
+            return Ok(true);
+        }
+        let mut turn = self.await_turn().await?;
+        turn.survey().await?;
+        turn.begin_override(request).await
+    }
+
+    async fn confirm(&self, admin: &Admin, request: Override<'_>, has: Revision) -> Result<String> {
+        let chosen = request.chosen;
+        Ok(match self.allow_recovery(request, has).await? {
+            true => ask(admin, chosen, Operation::ConfirmOverride, format!("{chosen} to go on")).await,
+            false => format!("{chosen} to take the newest network file"),
+        })
     }
 }

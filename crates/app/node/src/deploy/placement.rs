@@ -10,8 +10,6 @@ use super::shape::FULL_SET;
 use super::{Deployment, Host, Role};
 use crate::Endpoint;
 
-const PORTS_PER_NODE: u16 = 4;
-
 /// The hosts on which an archive may be placed. A description of format 8 gives no host that role by name,
 /// so where too few have it, those that may run replicas count too, and failing that all.
 fn archive_hosts(hosts: &[Host]) -> Vec<&Host> {
@@ -164,21 +162,8 @@ impl Deployment {
     fn next_endpoint(&self, host: &Host, role: Role) -> Result<Endpoint> {
         // A replica that is leaving keeps its ports, unless its machine goes with it: its group may yet need it to restart.
         let is_there = |id: NodeId| !self.is_leaving(id) || self.new_machine != Some(host.name);
-        let nodes = self.file.nodes.iter().filter(|&(&id, it)| it.address == host.address && is_there(id));
-        let taken = nodes.map(|(_, endpoint)| endpoint.peer_port);
-        let first = taken.max().map_or(self.estate.hosts.base_port, |last| last + PORTS_PER_NODE);
-        ensure!(
-            first.checked_add(PORTS_PER_NODE).is_some(),
-            "`hosts.base_port` leaves too few ports on {}",
-            host.name
-        );
-        Ok(Endpoint {
-            address: host.address.clone(),
-            peer_port: first,
-            admin_port: first + 1,
-            monitor_port: first + 2,
-            rpc_port: (role == Role::Gateway).then_some(first + 3),
-        })
+        let nodes = self.file.nodes.iter().filter(|&(&id, _)| is_there(id));
+        self.estate.hosts.next_endpoint(host, role, nodes.map(|(_, endpoint)| endpoint))
     }
 
     fn members_mut(&mut self, group: Name) -> &mut Vec<u16> {

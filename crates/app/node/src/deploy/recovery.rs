@@ -9,9 +9,9 @@ use sb_group::{ListedSingle, RecoveryStatus};
 use sb_protocol::{Hasher, NodeId};
 use tokio::task::JoinSet;
 
-use super::{Deployment, Override, ask, persist};
+use super::{Override, ROUND_PATIENCE, ask, persist};
 use crate::admin::{Admin, NodeStatus, Operation, Standing};
-use crate::files;
+use crate::{NetworkFile, OperatorFolder, Revision, files};
 
 /// A prepared recovery lapses after ten times this.
 const RENEW_EVERY: Duration = Duration::from_millis(500);
@@ -36,26 +36,43 @@ pub struct Singles {
     pub file: Option<PathBuf>,
 }
 
-impl Deployment {
+/// The party that overrides a group: the operator, or a ledger's owner.
+pub(super) trait Overseer {
+    /// Its folder, and the network file as it last read that.
+    fn view(&self) -> (&OperatorFolder, &NetworkFile);
+
+    /// What to do if `id` does not answer.
+    fn start_advice(&self, id: NodeId) -> Option<String>;
+
+    /// Whether `id` may have been told to recover.
+    fn has_chosen(&self, id: NodeId) -> bool;
+
+    /// Whether the chosen replica, which `has` this file, may begin.
+    async fn may_begin(&self, request: Override<'_>, has: Revision) -> Result<bool>;
+
+    /// Lets its prepared recovery go on, if it can. Returns what to wait for.
+    async fn confirm(&self, admin: &Admin, request: Override<'_>, has: Revision) -> Result<String>;
+
     /// Waits until `chosen` has logged a new generation. If that may lose singles, it goes on only once `consent` has
     /// passed. A replica forgets an unfinished recovery when it restarts or gets other gateways or archives, and is then asked again.
     /// Returns `false` if the group has got a leader in another way.
-    pub(super) async fn recover(
+    async fn recover(
         &self,
         request @ Override { chosen, forged, patience, .. }: Override<'_>,
         mut consent: impl FnMut(&LostSingles) -> Result<()>,
     ) -> Result<bool> {
-        let (admin, group) = (self.admin()?, chosen.group);
+        let ((folder, file), group) = (self.view(), chosen.group);
+        let admin = folder.admin()?.with_patience(ROUND_PATIENCE);
         let (mut asked_run, mut has_recovered, mut has_met_rival) = (None, true, false);
         // Its task ends with it.
         let mut renewals = JoinSet::new();
         persist(patience, async || {
             let Ok(own) = admin.status(chosen).await else {
-                return Ok(Some(self.how_to_start(chosen).unwrap_or(format!("{chosen} to answer"))));
+                return Ok(Some(self.start_advice(chosen).unwrap_or(format!("{chosen} to answer"))));
             };
             let awaited = match own.role.recovery.as_ref().filter(|_| asked_run == Some(own.run)) {
                 Some(RecoveryStatus::Done { is_complete, restarted, .. }) => {
-                    if *is_complete && !restarted.is_empty() && self.file.network.ledger(group).is_some() {
+                    if *is_complete && !restarted.is_empty() && file.network.ledger(group).is_some() {
                         tracing::warn!(
                             "the gateways {restarted:?} have restarted since the last entry of {group}. If a disk of theirs \
                              is from a copy, singles that it told may be lost without being listed, and read as unknown"
@@ -64,12 +81,7 @@ impl Deployment {
                     return Ok(None);
                 }
                 Some(RecoveryStatus::Working(awaited)) => awaited.clone(),
-                Some(RecoveryStatus::Prepared) => match self.allow_recovery(request, own.file).await? {
-                    true => {
-                        ask(&admin, chosen, Operation::ConfirmOverride, format!("{chosen} to go on")).await
-                    }
-                    false => format!("{chosen} to take the newest network file"),
-                },
+                Some(RecoveryStatus::Prepared) => self.confirm(&admin, request, own.file).await?,
                 // It had finished and restarted, and was asked again before it was elected.
                 Some(RecoveryStatus::Refused(_)) if own.leads_alone_after_a_recovery() => return Ok(None),
                 // A peer may have overtaken it, by an earlier command or to resume the group.
@@ -97,11 +109,11 @@ impl Deployment {
                         has_recovered = false;
                         return Ok(None);
                     }
-                    if !self.inform_chosen(request, own.file).await? {
+                    if !self.may_begin(request, own.file).await? {
                         return Ok(Some(format!("{chosen} to take the newest network file")));
                     }
                     if renewals.is_empty() {
-                        renewals.spawn(keep_renewing(self.operator.admin()?, chosen));
+                        renewals.spawn(keep_renewing(folder.admin()?, chosen));
                     }
                     let begin = async {
                         for &lead in forged {
@@ -124,20 +136,20 @@ impl Deployment {
     }
 
     async fn has_rival(&self, admin: &Admin, chosen: NodeId) -> bool {
-        self.file.group(chosen.group).iter().any(|&id| id != chosen && self.is_chosen(id)) || {
+        self.view().1.group(chosen.group).iter().any(|&id| id != chosen && self.has_chosen(id)) || {
             let peers = self.peers_of(admin, chosen).await;
             is_led(&peers) || peers.iter().any(|it| it.role.recovery.is_some() || it.rank().0 > 0)
         }
     }
 
     async fn peers_of(&self, admin: &Admin, id: NodeId) -> Vec<NodeStatus> {
-        let peers = self.file.group(id.group).into_iter().filter(|&peer| peer != id);
+        let peers = self.view().1.group(id.group).into_iter().filter(|&peer| peer != id);
         admin.statuses(peers).await.into_values().flatten().collect()
     }
 
     /// The replica has the list only in memory, so it goes to the operator's disk before anything is given up.
     async fn save_lost_singles(&self, chosen: NodeId, is_complete: bool) -> Result<LostSingles> {
-        let singles = self.operator.admin()?.lost_singles(chosen).await?;
+        let singles = self.view().0.admin()?.lost_singles(chosen).await?;
         let (lost, landed) = singles.into_iter().partition(|it| it.landed_at.is_none());
         let (lost, landed) = (self.save_in("lost", chosen, lost)?, self.save_in("landed", chosen, landed)?);
         Ok(LostSingles { lost, landed, is_complete })
@@ -154,7 +166,7 @@ impl Deployment {
         }
         // Named by its contents, so that a repeated command neither writes it twice nor writes over another.
         let digest = const_hex::encode(&Hasher::new("lost singles").bytes(&lines).finish().0[..4]);
-        let path = self.operator.path().join(folder).join(format!("{}.{digest}.jsonl", chosen.group));
+        let path = self.view().0.path().join(folder).join(format!("{}.{digest}.jsonl", chosen.group));
         files::write_public(&path, &lines)?;
         Ok(Singles { singles, file: Some(path) })
     }

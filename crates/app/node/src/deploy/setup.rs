@@ -56,7 +56,7 @@ impl Renewed {
         hosts: BTreeMap<NodeId, HostFolder>,
     ) -> Result<Self> {
         let mut renewed = Self { file, keys: BTreeMap::new(), disks: BTreeMap::new() };
-        for group in renewed.file.network.groups() {
+        for group in renewed.file.network.groups().filter(|&it| !renewed.file.is_owned(it)) {
             let in_use = renewed.file.network.keyring(group).expect("it is one of the file's").key_in_use();
             renewed
                 .keys
@@ -131,7 +131,7 @@ impl Setup {
             ensure!(addresses.is_empty(), "the network of `superbuilder up` has no hosts to move");
             return Ok(());
         }
-        self.parse::<Estate>(&Path::new(OPERATOR).join(ESTATE))?.move_hosts(addresses)
+        description::move_hosts(&mut self.parse::<Estate>(&Path::new(OPERATOR).join(ESTATE))?.host, addresses)
     }
 
     /// Writes the restored network's folders into the empty `directory`. Some hosts may have new `addresses`.
@@ -180,7 +180,9 @@ impl Setup {
         lost_groups: &BTreeSet<Name>,
     ) -> Result<Renewed> {
         let mut deployment = Deployment::take_turn(operator)?;
-        lost_groups.iter().for_each(|&group| deployment.remove_group(group));
+        // An owner has no past to consent to before its ledger is in service, and joins again.
+        let newcomer = deployment.file.new_ledger().filter(|&it| deployment.file.is_owned(it));
+        lost_groups.iter().chain(&newcomer).for_each(|&group| deployment.remove_group(group));
         let predecessors = deployment.renumber(addresses)?;
         deployment.operator.note_restore(&mut deployment.file)?;
         deployment.save_revision()?;
@@ -280,7 +282,8 @@ impl Deployment {
         let mut homeless = self.file.members();
         homeless.retain(|&id| self.host_of(id).is_none());
         homeless.iter().for_each(|&id| self.retire(id));
-        homeless.retain(|&id| !self.is_leaving(id));
+        // Only its owner can give replicas to the ledger of another party.
+        homeless.retain(|&id| !self.is_leaving(id) && !self.file.is_owned(id.group));
         self.file.starting.clear();
         let predecessors = renumber(&mut self.file, &mut self.estate.numbers)?;
 
@@ -300,24 +303,13 @@ impl Deployment {
             partings,
             ..Estate::default()
         };
-        self.estate.move_hosts(addresses)?;
+        description::move_hosts(&mut self.estate.host, addresses)?;
         for id in homeless {
             if let Err(error) = self.grow(id.group, 1, &[]) {
                 tracing::warn!("{id} had no host, and gets no successor: {error:#}");
             }
         }
         Ok(predecessors)
-    }
-}
-
-impl Estate {
-    fn move_hosts(&mut self, addresses: &BTreeMap<Name, String>) -> Result<()> {
-        for (&name, address) in addresses {
-            let host = self.host.iter_mut().find(|host| host.name == name);
-            let host = host.with_context(|| format!("there is no host {name}"))?;
-            (host.address, host.listen) = (address.clone(), host.listen.filter(|it| it.is_unspecified()));
-        }
-        description::check_hosts(&self.host)
     }
 }
 

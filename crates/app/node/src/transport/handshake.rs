@@ -88,6 +88,7 @@ impl Handshakes {
             let dialer = self.dialer.clone();
             self.side.spawn(async move { dialer.addresses(&host).await });
         }
+        self.credentials.follow_owners(&file);
         self.file.send_replace(file);
     }
 

@@ -26,7 +26,7 @@ pub struct Disks<'a> {
     pub network: &'a Network,
     /// With theirs.
     pub archives: &'a ArchiveSets,
-    /// The one that each group is to sign with.
+    /// The one that each group is to sign with. The archives get nothing of a group that has none here, and it seeds them later.
     pub keys: &'a BTreeMap<Name, GroupKey>,
     /// Each replica's and each archive's.
     pub disks: &'a BTreeMap<NodeId, Arc<dyn Disk>>,
@@ -54,7 +54,10 @@ impl Disks<'_> {
     pub fn finish(&self, id: NodeId) -> Result<(), Fatal> {
         if let Some(set) = self.archives.named(id.group) {
             let mut archive = self.archive(id);
-            let mut groups = set.groups.iter().filter(|group| self.cut.groups.contains_key(group));
+            let mut groups = set
+                .groups
+                .iter()
+                .filter(|group| self.cut.groups.contains_key(group) && self.keys.contains_key(group));
             return Ok(groups.try_for_each(|&group| self.give_log(&mut archive, group))?);
         }
         let Some(kept) = self.cut.groups.get(&id.group) else { return Ok(()) };

@@ -87,6 +87,15 @@ impl Cut {
         Ok(Self { groups, lost_groups: BTreeSet::new(), founding: (*founding).clone() })
     }
 
+    /// The share of one `group` in a cut that another party has worked out, unless its `log` lacks the entry at `index`.
+    pub fn of_one(group: Name, log: GroupLog, index: u64) -> Option<Self> {
+        (log.checkpoint.index()..=log.end().index()).contains(&index).then(|| {
+            let [time_ms, end_time_ms] = [index, u64::MAX].map(|index| reached(&log, index).time_ms);
+            let groups = [(group, Kept { log, index, time_ms, end_time_ms })].into();
+            Self { groups, lost_groups: BTreeSet::new(), founding: BTreeSet::new() }
+        })
+    }
+
     /// Every group keeps all that it had logged before this time. It is 0 if a group in service has no time in what it
     /// keeps, since a ledger may have served for long before its archives had more than its first checkpoint.
     pub fn time_ms(&self) -> u64 {

@@ -3,11 +3,13 @@
 //! A node's own copy of the network file may be old, and the node cannot know that. So a group decides
 //! only by the copy in its log, and a leader that holds a newer file commits it before it serves.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use sb_protocol::format::{Format, since};
-use sb_protocol::{ArchiveSets, Charters, Departures, HistorySettings, KeyChanges, Network, sabotage::Bug};
+use sb_protocol::{
+    ArchiveSets, Charters, Departures, HistorySettings, KeyChanges, Name, Network, PublicKey, sabotage::Bug,
+};
 use serde::{Deserialize, Serialize};
 
 /// One revision of the network file, as one group is to see it.
@@ -53,6 +55,8 @@ struct ArchivesInFile {
     charters: Charters,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     round_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    owners: BTreeMap<Name, Owned>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +66,18 @@ struct OnlyInText {
     key_changes: KeyChanges,
     #[serde(default, skip_serializing_if = "Departures::is_empty")]
     departures: Departures,
+}
+
+/// What tells the charters of another party's ledger apart.
+#[derive(Serialize, Deserialize)]
+struct Owned {
+    number: u64,
+    founding: Root,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Root {
+    root: PublicKey,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,9 +129,11 @@ impl Configuration {
         Self { file: serde_json::to_vec(&parts).expect("its keys are strings").into(), ..self.clone() }
     }
 
-    /// The history store that its file names. This parses the file, so keep the result.
-    pub(crate) fn history(&self) -> Option<HistorySettings> {
-        self.parts().history
+    /// The history store of a builder group or of this `ledger`. Another party's has none, since it must not share the
+    /// operator's. This parses the file, so keep the result.
+    pub(crate) fn history(&self, ledger: Option<Name>) -> Option<HistorySettings> {
+        let ArchivesInFile { history, owners, .. } = self.parts();
+        history.filter(|_| ledger.is_none_or(|it| !owners.contains_key(&it)))
     }
 
     /// Whether its file says that the network has been restored. This parses the file, so keep the result.
@@ -153,10 +171,17 @@ impl Configuration {
         has_same_meaning && self.has_charters_of(logged)
     }
 
-    /// Whether it has every step of the charters of `earlier`. A [`SealCheck`] cannot tell that, since it must also pass the
+    /// Whether it has every step of the charters of `earlier`, the owners' too. A [`SealCheck`] cannot tell that, since it must also pass the
     /// revisions that an old key has sealed in its time. Both must have passed that check.
     pub fn has_charters_of(&self, earlier: &Self) -> bool {
-        self.parts().charters.extends(&earlier.parts().charters)
+        let (own, before) = (self.parts(), earlier.parts());
+        let mut kept =
+            earlier.network.ledgers.iter().filter(|it| self.network.group_id(it.name) == Some(it.id()));
+        own.charters.extends(&before.charters)
+            && kept.all(|it| match (own.owners.get(&it.name), before.owners.get(&it.name)) {
+                (Some(own), Some(before)) => own.founding == before.founding && own.number >= before.number,
+                (own, before) => own.is_none() && before.is_none(),
+            })
     }
 
     /// Whether `later` has its ledgers and builder groups, each in the same place.

@@ -52,6 +52,11 @@ pub trait RoleState: Sized + Send + 'static {
         head: Option<&[u8]>,
     ) -> Result<Self, StoreError>;
 
+    /// Its name, if it is a ledger's.
+    fn ledger(&self) -> Option<Name> {
+        None
+    }
+
     /// Learns the format that a revision names, before any command or checkpoint in that format.
     fn set_format(&mut self, _format: u16) {}
 
@@ -330,14 +335,16 @@ impl<C: RoleState> GroupMachine<C> {
         } = head;
         let statuses = Statuses::open(store, ledgers, late)?;
         let format = Configuration::format_by(configuration.as_deref());
+        let core = C::open(setup, store, format.number, core.as_deref())?;
+        let history = configuration.as_ref().and_then(|it| it.history(core.ledger()));
         Ok(Self {
-            core: C::open(setup, store, format.number, core.as_deref())?,
+            core,
             statuses,
             time_ms,
             running,
             format,
             round_ms: configuration.as_ref().map_or(0, |it| it.round_ms()),
-            history: configuration.as_ref().and_then(|it| it.history()),
+            history,
             is_restored: configuration.as_ref().is_some_and(|it| it.is_restored()),
             configuration,
             witness,
@@ -498,7 +505,7 @@ impl<C: RoleState> GroupMachine<C> {
                     self.format = Configuration::format_by(Some(&next));
                     core.set_format(self.format.number);
                     self.round_ms = next.round_ms();
-                    (self.history, self.configuration) = (next.history(), Some(next));
+                    (self.history, self.configuration) = (next.history(core.ledger()), Some(next));
                 }
             }
             Command::OwnAfter(command, passed_ms) => {

@@ -43,6 +43,19 @@ fn a_ledger_denies_only_what_is_in_its_own_part() {
 }
 
 #[test]
+fn a_ledger_shares_bundles_only_with_its_partners() {
+    let mut net = Net::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let with = |partner| StandardPolicy { partners: Some([partner].into()), ..StandardPolicy::default() };
+    net.set_policy(CASH, with(TICKETS));
+    net.set_policy(TICKETS, with(Name::new("elsewhere")));
+    let link = net.link(&[&sale]);
+    assert_eq!((link.vetoes(CASH), link.vetoes(TICKETS)), (&[][..], &[(0, Never)][..]));
+    let single = net.sign(&BOB, pay(&BOB, 1));
+    assert!(net.save(&single).is_ok());
+}
+
+#[test]
 fn what_is_vetoed_as_not_now_can_land_later() {
     let mut net = Net::start();
     let sale = net.sign(&ALICE, checkout(&ALICE, 1));

@@ -41,7 +41,7 @@ impl Setup {
             "{GENESIS} is missing"
         );
         let text = |path: &Path| anyhow::Ok(sb_protocol::text::decode(self.bytes(path)?).in_file(path)?);
-        for group in file.network.groups() {
+        for group in file.network.groups().filter(|&it| !file.is_owned(it)) {
             let path = group_key_in(operator, group);
             let secrets = GroupSecrets::parse(&text(&path)?).in_file(&path)?;
             ensure!(

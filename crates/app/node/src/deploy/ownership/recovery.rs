@@ -1,0 +1,125 @@
+//! An owner's override of its ledger, and its consent to a restore of the whole network.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use sb_host::Disk;
+use sb_protocol::{Name, Network, NodeId};
+
+use super::Ownership;
+use crate::admin::Admin;
+use crate::deploy::recovery::{Overseer, is_led};
+use crate::deploy::{LostSingles, Override, description, persist};
+use crate::{FileDisk, NetworkFile, OperatorFolder, OwnerCharter, Revision};
+
+impl Ownership {
+    /// Signs that the replica on `host` is to recover the ledger, unless the charter says so. If the host has none, it gets a
+    /// new one. Returns that replica, for [`Ownership::override_ledger`].
+    pub fn choose_for_override(&mut self, host: Name) -> Result<NodeId> {
+        let (mut next, address) = (self.draft()?, &self.host(host)?.address);
+        let present = next.replicas.iter().find(|(_, it)| it.address == *address).map(|(&id, _)| id);
+        if let Some(id) = present.filter(|id| self.charter.recovers_on == Some(id.number)) {
+            return Ok(id);
+        }
+        ensure!(
+            !is_led(self.answers.values().flatten()),
+            "{} has a leader, and needs no override",
+            self.ledger()
+        );
+        let chosen = present.map_or_else(|| self.add_replica(&mut next, Some(host)), Ok)?;
+        self.sign(OwnerCharter { recovers_on: Some(chosen.number), ..next }).map(|()| chosen)
+    }
+
+    /// Has the chosen replica recover the ledger, once the operator has accepted that. If singles may be lost, it goes on
+    /// only once `consent` has passed.
+    pub async fn override_ledger(
+        &mut self,
+        request: Override<'_>,
+        consent: impl FnMut(&LostSingles) -> Result<()>,
+    ) -> Result<()> {
+        persist(request.patience, async || {
+            self.renew().await?;
+            self.lock = None;
+            self.check_can_hear()?;
+            Ok(self.awaited().filter(|_| !self.is_accepted()))
+        })
+        .await?;
+        self.recover(request, consent).await.map(drop)
+    }
+
+    /// Refuses the `restored` network file unless it is of this network, and waits for this owner.
+    pub fn check_restored(&self, restored: &NetworkFile) -> Result<()> {
+        self.check_file(restored)?;
+        ensure!(
+            restored.awaits_consent(self.ledger()),
+            "this network does not wait for {} to be restored",
+            self.ledger()
+        );
+        Ok(())
+    }
+
+    /// Gives the ledger new replicas in the `restored` network, has `lay_out` fill their disks, and signs that. Some hosts may
+    /// have new `addresses`. If it has consented to that restore before, it does nothing more.
+    pub fn consent_to_restore(
+        &mut self,
+        restored: NetworkFile,
+        addresses: &BTreeMap<Name, String>,
+        lay_out: impl FnOnce(&Network, &BTreeMap<NodeId, Arc<dyn Disk>>) -> Result<()>,
+    ) -> Result<()> {
+        self.check_restored(&restored)?;
+        if restored.operator_digest() == self.charter.operator {
+            return self.learn(restored);
+        }
+        let places =
+            Vec::from_iter(self.charter.replicas.keys().map(|&id| self.host_of(id).map(|host| host.name)));
+        description::move_hosts(&mut self.estate.host, addresses)?;
+        let mut next = OwnerCharter {
+            number: self.charter.number + 1,
+            operator: restored.operator_digest(),
+            dropped: Default::default(),
+            recovers_on: None,
+            replicas: BTreeMap::new(),
+            ..self.charter.clone()
+        };
+        let (mut network, mut disks) = (restored.network.clone(), BTreeMap::<_, Arc<dyn Disk>>::new());
+        self.file = restored;
+        for place in places {
+            let id = self.add_replica(&mut next, place)?;
+            let host = self.estate.host.iter().find(|host| host.address == next.replicas[&id].address);
+            let folder = self.host_folder(host.expect("it has just been placed there"));
+            // A command that was killed may have left a part.
+            folder.discard_laid_out_data(id)?;
+            disks.insert(id, Arc::new(FileDisk::open(&folder.laid_out_data(id))?));
+            network.members_mut(id.group).expect("it awaits its replicas").push(id.number);
+        }
+        lay_out(&network, &disks)?;
+        self.save_estate()?;
+        self.sign(next)?;
+        Ok(self.file.save(&self.folder.network_file())?)
+    }
+}
+
+impl Overseer for Ownership {
+    fn view(&self) -> (&OperatorFolder, &NetworkFile) {
+        (&self.folder, &self.file)
+    }
+
+    fn start_advice(&self, id: NodeId) -> Option<String> {
+        self.how_to_start(id)
+    }
+
+    fn has_chosen(&self, id: NodeId) -> bool {
+        self.charter.recovers_on == Some(id.number)
+    }
+
+    async fn may_begin(&self, _: Override<'_>, has: Revision) -> Result<bool> {
+        Ok(has.number >= self.file.network.revision)
+    }
+
+    /// Only the operator knows whether the replica has the newest file.
+    async fn confirm(&self, _: &Admin, _: Override<'_>, _: Revision) -> Result<String> {
+        Ok("the operator to confirm the recovery, with `superbuilder admin accept` if its command has ended"
+            .into())
+    }
+}
