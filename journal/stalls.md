@@ -18,7 +18,7 @@ All runs are release builds without LTO, on fresh virtual machines of 32 EPYC co
 | **Checkpoints** | All replicas made theirs in the same instant: 108 MB on `tidewell`. | staggered and spread |
 | **The cut** | A hot ledger runs a second's singles in one turn: 10 to 15 ms on `tidewell`, and 40 to 120 at the on-sale. On a healthy machine most stalls over 30 ms begin there. | **open** |
 | **Memory that the machine has never used** | The first heavy run on a machine collapsed in three of three on-sales: 5,915 with 0.3.0, and 3,559 and 6,213 with rounds. Core threads' longest turns took three times the CPU. Later runs refused nothing. | **open**, as in [the on-sale](the-on-sale.md) |
-| **The disk slows down** | For seconds to minutes it took only about 350 MB/s, and a flush took 1.5 ms in place of 0.13. The on-sale writes 330 MB/s, so fsyncs took 11 to 18 ms, and the p99 was 670 to 1,880. | **open**: only fewer bytes can help |
+| **The disk slows down** | For seconds to minutes it took only about 350 MB/s, and a flush took 1.5 ms in place of 0.13. The on-sale writes 330 MB/s, so fsyncs took 11 to 18 ms, and the p99 was 670 to 1,880. | **open**: only [fewer bytes](bytes-on-disk.md) can help |
 
 The last two belong to the machine, and either would explain the prototype's two slow runs and the idle cores at 119,000 tx/s. That is inferred: those runs were not repeated.
 

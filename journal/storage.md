@@ -61,7 +61,7 @@ that speed it uses more memory than simply holding every account. So state stays
 
 | choice | instead of | why |
 | --- | --- | --- |
-| A journal, copied forward a little each slot | Snapshots of the map | Cloning the map stalls the replica, and a copy-on-write snapshot can double its memory. Copying as many bytes as were journaled at most doubles the writes, and an idle ledger writes nothing. |
+| A journal, copied forward a little each slot | Snapshots of the map | Cloning the map stalls the replica, and a copy-on-write snapshot can double its memory. Copying as many bytes as were journaled at most doubles the writes, and an idle ledger writes nothing. From format 11 it [copies half as much](bytes-on-disk.md). |
 | Journal records name entries by position | By key | An update is about 9 bytes, not 29. Positions also fix the order of entries, so a restored table tidies exactly as one that never stopped. |
 | Identical streams on all replicas | Sending a snapshot | Any peer can serve any frame straight from its files, only what is lacking is sent, a fetch survives a change of peer or checkpoint, and repair is the same code. The cost: pruning must follow from the log, and a replica whose history was given up by an override must erase its store. |
 | Only whole frames in segments, the partial one in the manifest | Rewriting the last frame, or framing each flush | A rewrite that tears damages checkpointed bytes. Frames cut at flushes would differ between replicas. |

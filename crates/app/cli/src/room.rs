@@ -6,8 +6,9 @@ use sb_node::admin::NodeStatus;
 use sb_node::{MAX_DAYS_LEFT, NetworkFile, deploy::Deployment};
 use sb_protocol::NodeId;
 
-/// One copy of all groups' history, for each transaction of `scenarios/tidewell.toml`.
-const BYTES_PER_TRANSACTION: f64 = 520.0;
+/// One copy of all groups' history, for each transaction of `scenarios/tidewell.toml`, with some slack.
+/// Journal: journal/bytes-on-disk.md.
+const BYTES_PER_TRANSACTION: f64 = 300.0;
 /// What a replica or an archive has of a busy group beside `keep_bytes` and its state: log, and segments that are on their way out.
 const SPARE_BYTES: f64 = 1e9;
 /// `init` knows neither the traffic nor the disks, so it gives one figure from which any other follows.
