@@ -21,3 +21,5 @@ hash. A reader who asks for that block, or for a receipt, waits for the seal. It
 Parts run between one block's own section and the next, so a single that arrives after the cut cannot run until the
 seal, and then only into an overlay that readers must not see. That is a second copy of the state logic to save the
 time of the cut, which `docs/performance.md` shows to be a small part of the slot.
+
+With rounds that changed: see [early singles](early-singles.md).

@@ -82,7 +82,7 @@ impl Traces {
         let undone = |value: u64| value.saturating_add_signed(-net);
         let low = match shown {
             EarlyShown::Undone => undone(present.low),
-            _ if Bug::SpendEarlyCredit.is_planted() => present.low,
+            _ if Bug::SpendEarlyCredit.is_planted() => return present,
             _ => present.low.saturating_sub(below),
         };
         let high = match shown {
