@@ -29,7 +29,13 @@ async fn with_a_second_currency() -> Fleet {
 async fn buy_until_refused(client: sb_client::Client, network: Name) -> Vec<BundleId> {
     let mut saved = Vec::new();
     loop {
-        match client.send(transaction(network, LEAVER, true)).await {
+        let bundle = transaction(network, LEAVER, true);
+        let mut outcome = client.send(bundle.clone()).await;
+        // A refusal says nothing of an earlier attempt, which a leader may have taken before it died.
+        if outcome == Err(ApiError::OutcomeUnknown) {
+            outcome = client.send(bundle).await;
+        }
+        match outcome {
             Ok(id) => saved.push(id),
             Err(error) => {
                 assert_eq!(error, Refusal::LedgerClosed { step: 1, ledger: LEAVER }.into());
