@@ -3,7 +3,7 @@
 //! A seed stops telling its story whenever the simulator changes, so a bug is kept as one of these.
 //! Nothing fails unless the test makes it, and any breach that the world notices panics at once.
 
-use std::{collections::BTreeMap, env, net::Ipv4Addr, sync::Arc};
+use std::{collections::BTreeMap, env, net::Ipv4Addr};
 
 use sb_client::{
     ApiError,
@@ -46,16 +46,19 @@ pub struct Story {
     overrides: Vec<OverrideCommand>,
 }
 
-/// A story has no rounds, unless it asks for them. `STORY_ROUND_MS=40` gives them to all.
-fn shaped(plan: Plan) -> Arc<Plan> {
-    let round_ms = env::var("STORY_ROUND_MS").map_or(0, |it| it.parse().expect("a number"));
-    if plan.round_ms > 0 { plan } else { Plan { round_ms, ..plan } }.into()
+/// A story has rounds of the usual length, unless it says otherwise. `STORY_ROUND_MS=0` tells it without.
+fn calm(seed: u64, network: Network, genesis: Genesis) -> Plan {
+    let round_ms = env::var("STORY_ROUND_MS").map_or(Story::ROUND_MS, |it| it.parse().expect("a number"));
+    Plan { round_ms, ..Plan::calm(seed, network, genesis) }
 }
 
 /// Setting the scene.
 impl Story {
     /// The set of archives with which every network begins.
     pub const ARCHIVES: Name = Name::new("archive-0");
+
+    /// The time between two rounds, as `init` sets it.
+    pub const ROUND_MS: u64 = 40;
 
     /// Ledgers with these kinds and numbers, and one builder group, all of three replicas, and two gateways.
     pub fn network(ledgers: &[(Name, usize)]) -> Network {
@@ -97,26 +100,28 @@ impl Story {
 
     /// Founds `network`, and waits until it serves. The seed draws only small delays and election timeouts.
     pub fn start(seed: u64, network: Network, genesis: Genesis) -> Self {
+        Self::of(calm(seed, network, genesis))
+    }
+
+    /// The same, for a story that is about links of one round.
+    pub fn start_without_rounds(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self::of(Plan::calm(seed, network, genesis))
     }
 
-    /// The same, in a network that has yet to be switched from the last release's format.
+    /// The same as [`Story::start`], in a network that has yet to be switched from the last release's format.
     pub fn start_unswitched(seed: u64, network: Network, genesis: Genesis) -> Self {
-        Self::of(Plan {
-            format: sb_protocol::format::Format::OLDEST_RUN,
-            ..Plan::calm(seed, network, genesis)
-        })
+        Self::of(Plan { format: sb_protocol::format::Format::OLDEST_RUN, ..calm(seed, network, genesis) })
     }
 
     /// The same, with sizes at which a small genesis fills many frames.
     pub fn start_unswitched_with_tiny_files(seed: u64, network: Network, genesis: Genesis) -> Self {
         let format = sb_protocol::format::Format::OLDEST_RUN;
-        Self::of(Plan { format, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+        Self::of(Plan { format, has_tiny_files: true, ..calm(seed, network, genesis) })
     }
 
     /// The same as [`Story::start`], but every tail that a gateway gives back is damaged. Its notes are sound.
     pub fn start_with_damaged_tails(seed: u64, network: Network, genesis: Genesis) -> Self {
-        Self::of(Plan { has_damaged_tails: true, ..Plan::calm(seed, network, genesis) })
+        Self::of(Plan { has_damaged_tails: true, ..calm(seed, network, genesis) })
     }
 
     /// The same, with frequent checkpoints, and with each offer in two batches, as the last release makes them. The last
@@ -128,17 +133,12 @@ impl Story {
         close_ms: u64,
     ) -> Self {
         let (format, batches_until_ms) = (sb_protocol::format::Format::OLDEST_RUN, Some(close_ms));
-        Self::of(Plan {
-            format,
-            batches_until_ms,
-            has_tiny_files: true,
-            ..Plan::calm(seed, network, genesis)
-        })
+        Self::of(Plan { format, batches_until_ms, has_tiny_files: true, ..calm(seed, network, genesis) })
     }
 
     /// The same as [`Story::start`], with rounds of `round_ms`, and with frequent checkpoints.
     pub fn start_with_rounds(seed: u64, network: Network, genesis: Genesis, round_ms: u64) -> Self {
-        Self::of(Plan { round_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+        Self::of(Plan { round_ms, has_tiny_files: true, ..calm(seed, network, genesis) })
     }
 
     /// The same, with a policy of its own on `ledger`.
@@ -148,7 +148,7 @@ impl Story {
         genesis: Genesis,
         (ledger, policy): (Name, StandardPolicy),
     ) -> Self {
-        Self::of(Plan { policies: [(ledger, policy)].into(), ..Plan::calm(seed, network, genesis) })
+        Self::of(Plan { policies: [(ledger, policy)].into(), ..calm(seed, network, genesis) })
     }
 
     /// The same, with policies on several ledgers.
@@ -158,12 +158,12 @@ impl Story {
         genesis: Genesis,
         policies: impl Into<BTreeMap<Name, StandardPolicy>>,
     ) -> Self {
-        Self::of(Plan { policies: policies.into(), ..Plan::calm(seed, network, genesis) })
+        Self::of(Plan { policies: policies.into(), ..calm(seed, network, genesis) })
     }
 
     /// The same, on a program with these rules.
     pub fn start_with_rules(seed: u64, network: Network, genesis: Genesis, rulebook: Rulebook) -> Self {
-        let world = World::with_rules(shaped(Plan::calm(seed, network, genesis)), rulebook);
+        let world = World::with_rules(calm(seed, network, genesis).into(), rulebook);
         let mut story = Self {
             world,
             counter: 0,
@@ -177,12 +177,12 @@ impl Story {
 
     /// The same, but no time has passed yet.
     pub fn found(seed: u64, network: Network, genesis: Genesis) -> Self {
-        Self::new(Plan::calm(seed, network, genesis))
+        Self::new(calm(seed, network, genesis))
     }
 
     /// The same, with sizes at which a few seconds bring several checkpoints.
     pub fn found_with_tiny_files(seed: u64, network: Network, genesis: Genesis) -> Self {
-        Self::new(Plan { has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
+        Self::new(Plan { has_tiny_files: true, ..calm(seed, network, genesis) })
     }
 
     pub(crate) fn of(plan: Plan) -> Self {
@@ -193,7 +193,7 @@ impl Story {
 
     fn new(plan: Plan) -> Self {
         Self {
-            world: World::new(shaped(plan)),
+            world: World::new(plan.into()),
             counter: 0,
             answers: BTreeMap::new(),
             outcomes: BTreeMap::new(),
@@ -232,6 +232,12 @@ impl Story {
     pub fn wait_until_slot_age(&mut self, age_ms: u64) {
         let slot_ms = self.world.network.slot_ms;
         self.wait_ms((slot_ms + age_ms - self.now_ms() % slot_ms) % slot_ms);
+    }
+
+    /// Has the ledgers turn down the rest of this slot's rounds. So the bundles that are sent meanwhile stay pending, and
+    /// then go into the next slot's first round together.
+    pub fn close_slot(&mut self) {
+        self.world.closed_slot = Some((EPOCH_MS + self.now_ms()) / self.world.network.slot_ms);
     }
 
     /// Waits until some node next reaches `point`.
@@ -393,6 +399,18 @@ impl Story {
     /// Gives a ledger's running node another policy.
     pub fn change_policy(&mut self, id: NodeId, policy: StandardPolicy) {
         self.world.set_policy(id, policy);
+    }
+
+    /// Has every running ledger leave its singles to the next cut, so that they stay pending until then. This
+    /// takes a slot, since a cut brings the change.
+    pub fn have_singles_wait_for_the_cut(&mut self) {
+        let policy = StandardPolicy { singles_wait_for_cut: true, ..StandardPolicy::default() };
+        for id in self.nodes() {
+            if self.world.network.ledger(id.group).is_some() && self.replica(id).is_some() {
+                self.change_policy(id, policy.clone());
+            }
+        }
+        self.wait_ms(self.world.network.slot_ms);
     }
 
     /// Holds a node's process up, as a busy machine does, and waits until it runs again.

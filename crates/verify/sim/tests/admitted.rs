@@ -299,6 +299,7 @@ fn chain_behind_a_silent_ledger(silent_ms: u64) -> Vec<(&'static str, usize)> {
     };
     let bundles: Vec<_> = (0..30).map(pass_on).collect();
     story.wait_until_slot_age(50);
+    story.close_slot();
     let ids: Vec<_> = bundles.iter().map(|bundle| story.send(bundle).unwrap()).collect();
     story.wait_until_slot_age(900);
     story.lose(|_, from, to, _| (from.group == SLOW) != (to.group == SLOW));

@@ -15,6 +15,7 @@ fn a_single_that_is_covered_whichever_way_a_chain_goes_lands() {
     let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(3, 100));
     let [alice, bob] = [1, 2].map(Story::user);
     story.wait_until_slot_age(50);
+    story.close_slot();
     for (payer, to, amount) in [(&alice, bob.address(), 100), (&bob, SHOP, 150)] {
         let from = payer.address();
         let steps = vec![Step::transfer(CASH, from, to, amount), Step::transfer(FEES, from, SHOP, 1)];
@@ -22,7 +23,7 @@ fn a_single_that_is_covered_whichever_way_a_chain_goes_lands() {
         story.send(&bundle).unwrap();
     }
     story.lose(|_, _, _, message| {
-        matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_)))
+        matches!(message, Some(Message::Call { request, .. }) if matches!(**request, Request::Settle(_) | Request::End { .. }))
     });
     story.wait_ms(1200);
     assert_eq!(story.times_reached(Point::Chained), 1);

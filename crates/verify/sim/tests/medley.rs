@@ -129,7 +129,10 @@ impl Medley {
                         }
                         (
                             Cut::Votes(group),
-                            Some(Message::Answer { response: Response::Vote { .. }, .. }),
+                            Some(Message::Answer {
+                                response: Response::Vote { .. } | Response::RoundVote(_),
+                                ..
+                            }),
                         )
                         | (Cut::Pongs(group), Some(Message::Pong { .. }))
                         | (Cut::WitnessMessage(group), Some(Message::WitnessMessage(_))) => {

@@ -32,7 +32,7 @@ fn a_ledger_that_stays_away_delays_other_bundles_in_one_slot_alone() {
 
 #[test]
 fn a_slow_ledger_is_waited_for_as_long_as_that_gets_it_linked() {
-    let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start_without_rounds());
     // When it can be read, and by when the others' bundles and its own land, slot after slot.
     let slots = [
         (300, 330, true),

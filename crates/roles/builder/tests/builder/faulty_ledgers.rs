@@ -107,9 +107,12 @@ fn a_vote_too_long_for_the_log_is_not_logged() {
     let mut stage = Stage::start();
     let is_first = Cell::new(true);
     stage.ledger(LEDGERS[0]).lie = Box::new(move |_, response| {
-        if let Response::Vote { vote, .. } = response
-            && is_first.take()
-        {
+        let vote = match response {
+            Response::Vote { vote, .. } => vote,
+            Response::RoundVote(it) => &mut it.vote,
+            _ => return,
+        };
+        if is_first.take() {
             vote.vetoes = vec![(u32::MAX, Veto::NotNow); sb_replica::MAX_COMMAND_BYTES / 6 + 1];
         }
     });
@@ -137,10 +140,10 @@ fn a_ledger_that_answers_every_read_at_the_last_moment_costs_the_others_no_slot(
 fn a_ledger_that_asks_for_old_certificates_again_and_again_gets_a_few_a_second() {
     let ([a, ..], mut stage) = (LEDGERS, Stage::start());
     others_land(&mut stage, 50);
-    let links: Vec<_> = stage.ledger(a).certificates.drain(..).map(|it| it.link).collect();
+    let links: Vec<_> = stage.ledger(a).link_certificates.drain(..).map(|it| it.link).collect();
     stage.ledger(a).pulse_lie = Box::new(move |pulse| pulse.open = links.repeat(1000));
     stage.wait_ms(2000);
-    let sent = stage.ledger(a).certificates.len();
+    let sent = stage.ledger(a).link_certificates.len();
     assert!((1..=20).contains(&sent), "{sent}");
 }
 
@@ -148,7 +151,7 @@ fn a_ledger_that_asks_for_old_certificates_again_and_again_gets_a_few_a_second()
 fn a_ledger_that_never_votes_cannot_keep_a_key_of_another_for_its_own_bundle() {
     let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
     stage.ledger(a).lie = Box::new(|request, response| {
-        if matches!(request, Request::Offer { .. }) {
+        if matches!(request, Request::Offer { .. } | Request::Round { .. }) {
             *response = Response::Missed;
         }
     });

@@ -11,16 +11,22 @@ use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 fn is_a_miss(spoil: fn(&mut Vote, LinkAt)) {
     let ([a, b, c], mut stage) = (LEDGERS, Stage::start());
     stage.ledger(a).lie = Box::new(move |request, response| {
-        if let (Request::Offer { number, base, .. }, Response::Vote { vote, .. }) = (request, response) {
-            spoil(vote, LinkAt::on(base, BUILDER.group, *number));
-            vote.checksum = vote.true_checksum();
-        }
+        let (Request::Offer { number, base, .. } | Request::Round { number, base, .. }) = request else {
+            return;
+        };
+        let vote = match response {
+            Response::Vote { vote, .. } => vote,
+            Response::RoundVote(it) => &mut it.vote,
+            _ => return,
+        };
+        spoil(vote, LinkAt::on(base, BUILDER.group, *number));
+        vote.checksum = vote.true_checksum();
     });
     let (own, other) = (stage.save([a, b]).unwrap(), stage.save([b, c]).unwrap());
     stage.wait_until(0);
     stage.wait_until(100);
 
-    let certificate = stage.ledger(b).certificates.pop().expect("the link is decided");
+    let certificate = stage.ledger(b).certificates.first().expect("the first round is decided").clone();
     assert!(certificate.verify(&stage.network).is_some());
     assert_eq!(certificate.parts, [(own, Decision::Void), (other, Decision::Committed)]);
     assert!(stage.has_commit_proof(other));

@@ -276,7 +276,11 @@ fn bundles_that_wait_for_their_funds_outlast_many_changes_of_leader_and_one_with
         stage.replace_builder();
         stage.wait_ms(wait_ms);
     }
-    assert_eq!((stage.pending(), stage.is_pending(unpaid)), (saved, false));
+    // Rounds do not try a down ledger's bundles at all, so they find out only once it is back.
+    let waits = stage.ledger(hub).has_rounds;
+    assert_eq!((stage.pending(), stage.is_pending(unpaid)), (saved + usize::from(waits), waits));
+    stage.ledger(down).elect();
+    assert!(stage.waits_ms(unpaid) < 1200);
 }
 
 #[test]

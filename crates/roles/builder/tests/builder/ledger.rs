@@ -38,6 +38,8 @@ pub(crate) struct Ledger {
     pub(crate) checked: usize,
     /// The certificates that it has been sent.
     pub(crate) certificates: Vec<Certificate>,
+    /// The same for whole links alone, with the ends of links of rounds.
+    pub(crate) link_certificates: Vec<Certificate>,
     pub(crate) lie: Lie,
     pub(crate) pulse_lie: Box<dyn Fn(&mut Pulse)>,
     /// How many times each pong lists the calls that it is working on as forgotten.
@@ -47,6 +49,8 @@ pub(crate) struct Ledger {
     pub(crate) asked: Vec<(u64, Request)>,
     /// Whether its blocks stay open for their whole slots, and take rounds.
     pub(crate) has_rounds: bool,
+    /// A slot whose block takes no more rounds.
+    pub(crate) closed_slot: u64,
     /// How long it takes to vote on a round.
     pub(crate) commit_ms: u64,
     /// Whether a saved single may bring everyone money.
@@ -78,12 +82,14 @@ impl Ledger {
             vote_ms: 0,
             checked: 0,
             certificates: Vec::new(),
+            link_certificates: Vec::new(),
             lie: Box::new(|_, _| {}),
             pulse_lie: Box::new(|_| {}),
             forgets: 0,
             staged: BTreeMap::new(),
             asked: Vec::new(),
             has_rounds: false,
+            closed_slot: 0,
             commit_ms: 0,
             has_top_up: false,
             ends: Vec::new(),
@@ -224,7 +230,11 @@ impl Ledger {
             Request::Offer { base, last: true, .. } if time_ms < start_ms(base.slot) + self.vote_ms => {
                 return None;
             }
-            Request::Read { slot, .. } if came_ms >= self.seal_ms(network, slot) => Response::Missed,
+            Request::Read { slot, .. }
+                if came_ms >= self.seal_ms(network, slot) || slot == self.closed_slot =>
+            {
+                Response::Missed
+            }
             Request::Read { slot, ref keys, .. } => {
                 let height = self.height + u64::from(slot > self.sealed_slot);
                 Response::Base {
@@ -262,6 +272,7 @@ impl Ledger {
                 )
             }
             Request::End { ref certificate, ref rounds } => {
+                self.link_certificates.push(*certificate.clone());
                 self.ends.push((*certificate.clone(), rounds.clone()));
                 Response::Done
             }
@@ -276,6 +287,7 @@ impl Ledger {
             Request::Look { .. } => Response::Trouble(Trouble::InDoubt),
             Request::Settle(ref certificate) => {
                 self.certificates.push(certificate.clone());
+                self.link_certificates.extend((!certificate.link.is_round()).then(|| certificate.clone()));
                 Response::Done
             }
             Request::OpenLinks => {

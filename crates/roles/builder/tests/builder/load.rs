@@ -7,7 +7,7 @@ use crate::stage::{LEDGERS, Stage, network};
 /// Has `count` bundles wait for the next slot behind a late link, on a builder with few turns to draft
 /// them in. Returns how many that slot leaves pending.
 fn left_behind_a_late_link(count: usize) -> usize {
-    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_without_rounds());
     stage.save_many([a, b], 9_000);
     stage.ledger(a).vote_ms = 640;
     stage.wait_until(100);
@@ -30,7 +30,7 @@ fn a_draft_that_is_not_whole_at_the_last_moment_goes_as_it_is() {
 
 /// How long `count` bundles wait for a ledger that is read later than even 10,000 are usually given.
 fn wait_for_slow_reads_ms(count: usize) -> u64 {
-    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_without_rounds());
     stage.ledger(a).cut_ms = 440;
     let last = stage.save_many([a, b], count).pop().unwrap().unwrap();
     stage.wait_until(0);

@@ -8,7 +8,7 @@ use std::{
 
 use sb_group::{Request, Response, Trouble};
 use sb_host::{HistoryObject, HistoryStore};
-use sb_protocol::{Hasher, LinkAt, Veto, Vote};
+use sb_protocol::{Decision, Hasher, LinkAt, Name, Veto, Vote};
 
 use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 
@@ -21,12 +21,21 @@ fn with_short_retention() -> Stage {
 
 /// Lands a bundle of `a` and `b`, and returns its link as `b` knows it. Neither has yet shown that block in a pulse.
 fn link(stage: &mut Stage) -> LinkAt {
-    let [a, b, _] = LEDGERS;
+    link_of(stage, [LEDGERS[0], LEDGERS[1]])
+}
+
+/// The same for any two `ledgers`, as the second knows it.
+fn link_of(stage: &mut Stage, ledgers @ [_, second]: [Name; 2]) -> LinkAt {
     stage.wait_until(500);
-    let id = stage.save([a, b]).unwrap();
-    stage.wait_until(100);
-    assert!(!stage.is_pending(id));
-    stage.ledger(b).certificates.iter().map(|it| it.link).max().unwrap()
+    let id = stage.save(ledgers).unwrap();
+    for _ in 0..400 {
+        stage.wait_ms(5);
+        let certificates = &stage.ledger(second).link_certificates;
+        if let Some(certificate) = certificates.iter().find(|it| it.parts == [(id, Decision::Committed)]) {
+            return certificate.link;
+        }
+    }
+    panic!("it has not landed")
 }
 
 fn is_kept(stage: &mut Stage, link: LinkAt) -> bool {
@@ -64,6 +73,8 @@ fn a_link_is_kept_for_as_long_as_a_ledger_lists_it_as_open() {
 #[test]
 fn a_link_is_kept_for_a_ledger_that_went_down_before_it_showed_that_block() {
     let ([_, b, _], mut stage) = (LEDGERS, with_short_retention());
+    // The builder's next question is not due as this link ends.
+    stage.wait_ms(2000);
     let link = link(&mut stage);
     stage.ledger(b).is_up = false;
     stage.wait_ms(LONG_MS);
@@ -79,10 +90,8 @@ fn a_link_is_kept_for_a_ledger_that_went_down_before_it_showed_that_block() {
 #[test]
 fn a_ledger_that_is_down_keeps_only_its_own_links_from_being_pruned() {
     let ([_, b, c], mut stage) = (LEDGERS, with_short_retention());
-    stage.wait_until(500);
-    stage.save([c, b]).unwrap();
-    stage.wait_until(100);
-    let own = stage.ledger(c).certificates[0].link;
+    stage.wait_ms(2000);
+    let own = link_of(&mut stage, [b, c]);
     stage.ledger(c).is_up = false;
     stage.wait_ms(2000);
     let other = link(&mut stage);
@@ -115,7 +124,7 @@ fn assert_the_liar_keeps_only_its_own_links(mut stage: Stage) {
     stage.wait_ms(1000);
     stage.save([a, b]).unwrap();
     stage.wait_ms(1000);
-    let other = stage.ledger(a).certificates[0].link;
+    let other = stage.ledger(a).link_certificates[0].link;
     stage.wait_ms(8 * LONG_MS);
     assert!(!is_kept(&mut stage, other), "the others' link is still kept");
 }
@@ -164,7 +173,7 @@ fn a_ledger_that_never_reaches_the_heights_of_its_old_links_is_rid_of_them() {
         }
     });
     keep_the_last_ledger_busy(&mut stage, 550);
-    let first = stage.ledger(c).certificates[0].link;
+    let first = stage.ledger(c).link_certificates[0].link;
 
     stage.ledger(c).lie = Box::new(|_, _| {});
     keep_the_last_ledger_busy(&mut stage, 550);
@@ -268,7 +277,7 @@ fn an_open_link_is_kept_though_the_ledger_never_reaches_its_height() {
     });
     let next = |stage: &mut Stage| {
         link(stage);
-        stage.ledger(b).certificates.last().unwrap().link
+        stage.ledger(b).link_certificates.last().unwrap().link
     };
     let (settled, open) = (next(&mut stage), next(&mut stage));
     stage.ledger(b).lie = Box::new(|_, _| {});
@@ -282,7 +291,8 @@ fn an_open_link_is_kept_though_the_ledger_never_reaches_its_height() {
 
 /// It puts the same bundles off in every link, so that the test need not sign a million.
 fn hide_the_blocks_of_links_with(bundles: usize) {
-    let ([a, b, c], mut stage) = (LEDGERS, with_short_retention());
+    // Rounds would soon leave such a ledger out, so its links would be small.
+    let ([a, b, c], mut stage) = (LEDGERS, Stage::start_without_rounds_with(|it| it.retention_s = Some(2)));
     stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
     stage.ledger(c).lie = Box::new(move |request, response| {
         if let (Request::Offer { number, base, .. }, Response::Vote { vote, covers }) = (request, response) {
@@ -299,8 +309,8 @@ fn hide_the_blocks_of_links_with(bundles: usize) {
     stage.wait_ms(90_000);
     stage.save([a, b]).unwrap();
     stage.wait_ms(2000);
-    let other = stage.ledger(a).certificates[0].link;
-    let is_own = stage.ledger(c).certificates.iter().any(|it| it.link.number == other.number);
+    let other = stage.ledger(a).link_certificates[0].link;
+    let is_own = stage.ledger(c).link_certificates.iter().any(|it| it.link.number == other.number);
     assert!(!is_own, "the test needs a link without it");
     // Links of that size are set aside two at a time.
     stage.wait_ms(12 * LONG_MS);
@@ -345,7 +355,7 @@ fn a_link_that_has_moved_is_certified_as_before_once_the_store_has_it_and_never_
     let ([a, b, c], objects) = (LEDGERS, Arc::new(Objects::default()));
     let mut stage = Stage::start_with_history(objects.clone());
     let moved = link(&mut stage);
-    let before = stage.ledger(b).certificates.pop().unwrap();
+    let before = stage.ledger(b).link_certificates.pop().unwrap();
     for _ in 0..10 {
         stage.save_many([a, c], 50);
         stage.wait_ms(1000);
@@ -354,13 +364,13 @@ fn a_link_that_has_moved_is_certified_as_before_once_the_store_has_it_and_never_
     stage.replace_builder();
     stage.wait_ms(LONG_MS);
     let stored = std::mem::take(&mut *objects.0.lock().unwrap());
-    stage.ledger(b).certificates.clear();
+    stage.ledger(b).link_certificates.clear();
 
     stage.ledger(b).pulse_lie = Box::new(move |pulse| pulse.open = vec![moved]);
     stage.wait_ms(LONG_MS);
-    assert_eq!(stage.ledger(b).certificates, []);
+    assert_eq!(stage.ledger(b).link_certificates, []);
     *objects.0.lock().unwrap() = stored;
     stage.wait_ms(LONG_MS);
 
-    assert_eq!(stage.ledger(b).certificates.first(), Some(&before));
+    assert_eq!(stage.ledger(b).link_certificates.first(), Some(&before));
 }

@@ -42,7 +42,7 @@ pub(crate) struct Stage {
 }
 
 impl Stage {
-    /// A builder that knows its ledgers, in the middle of a slot.
+    /// A builder that knows its ledgers, in the middle of a slot. What is saved in that slot goes into the next one's first round.
     pub(crate) fn start() -> Self {
         Self::start_with(|_| {})
     }
@@ -51,12 +51,21 @@ impl Stage {
     pub(crate) fn start_with(adjust: impl FnOnce(&mut Network)) -> Self {
         let mut network = network();
         adjust(&mut network);
-        Self::start_on(network, 0, None)
+        let mut stage = Self::start_on(network, usual_round_ms(), None);
+        let slot = stage.wall_ms() / stage.network.slot_ms;
+        stage.ledgers.values_mut().for_each(|it| it.closed_slot = slot);
+        stage
     }
 
     /// One whose links are one round each.
     pub(crate) fn start_without_rounds() -> Self {
-        Self::start_on(network(), 0, None)
+        Self::start_without_rounds_with(|_| {})
+    }
+
+    pub(crate) fn start_without_rounds_with(adjust: impl FnOnce(&mut Network)) -> Self {
+        let mut network = network();
+        adjust(&mut network);
+        Self::start_on(network, 0, None)
     }
 
     /// One whose links are made of rounds of 40 ms.
@@ -66,7 +75,7 @@ impl Stage {
 
     /// One that moves all that it can to `history`.
     pub(crate) fn start_with_history(history: Arc<dyn HistoryStore>) -> Self {
-        Self::start_on(network(), 0, Some(history))
+        Self::start_on(network(), usual_round_ms(), Some(history))
     }
 
     fn start_on(network: Network, round_ms: u64, history: Option<Arc<dyn HistoryStore>>) -> Self {
@@ -210,9 +219,14 @@ impl Stage {
         self.machine.now_ms - from_ms
     }
 
-    /// Whether the builder gives a gateway its share of the bundle's receipt, within a slot.
+    /// Whether the builder gives a gateway its share of the bundle's receipt, once its link has ended.
     pub(crate) fn has_commit_proof(&mut self, id: BundleId) -> bool {
-        matches!(self.ask(Request::CommitProof(id)), Some(Response::CommitProof(_)))
+        let mut answer = self.ask(Request::CommitProof(id));
+        if let Some(Response::Later { after_ms }) = answer {
+            self.wait_ms(after_ms);
+            answer = self.ask(Request::CommitProof(id));
+        }
+        matches!(answer, Some(Response::CommitProof(_)))
     }
 
     /// What the builder answers a gateway, if it does within a slot.
@@ -367,6 +381,11 @@ fn work(process: &mut impl Process, machine: &mut MemoryHost) {
             process.complete(machine, job()).unwrap();
         }
     }
+}
+
+/// A stage has rounds of the usual length, unless it says otherwise. `STORY_ROUND_MS=0` sets it up without.
+fn usual_round_ms() -> u64 {
+    std::env::var("STORY_ROUND_MS").map_or(40, |it| it.parse().expect("a number"))
 }
 
 fn decode(sent: &Sent) -> (NodeId, Message) {

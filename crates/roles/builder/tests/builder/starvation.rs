@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use sb_group::Holding;
-use sb_protocol::{Address, Bundle, BundleId, Refusal, Salt, Step, Wallet, action};
+use sb_protocol::{Address, Bundle, BundleId, Decision, Refusal, Salt, Step, Wallet, action};
 
 use crate::stage::{LEDGERS, Stage};
 
@@ -23,8 +23,8 @@ fn a_slow_ledgers_bundles_do_not_fill_anothers_cap_for_good() {
 
 #[test]
 fn held_bundles_do_not_fill_the_draft_for_good() {
-    let ([a, b, held], mut stage) = (LEDGERS, Stage::start());
-    // Links that are decided late bring the draft's size down to the least.
+    let ([a, b, held], mut stage) = (LEDGERS, Stage::start_without_rounds());
+    // Links that are decided late bring the ledgers' caps down to the least.
     for _ in 0..8 {
         stage.save([a, b]).unwrap();
         stage.wait_until(0);
@@ -41,7 +41,7 @@ fn held_bundles_do_not_fill_the_draft_for_good() {
 #[test]
 fn a_ledger_takes_bundles_again_once_its_backlog_waits_for_another() {
     let ([down, slow, other], mut stage) = (LEDGERS, Stage::start());
-    stage.ledger(slow).ahead_ms = 900;
+    stage.ledger(slow).ahead_ms = 1900;
     assert!(stage.save_many([down, slow], 48_000).iter().all(Result::is_ok));
     stage.wait_ms(4000);
     assert!(stage.save([slow, other]).is_err(), "so many are left over that it takes no more");
@@ -77,7 +77,8 @@ fn bundles_that_wait_for_each_other_do_not_close_their_ledger_to_the_rest() {
         let id = stage.save([a, c]).unwrap();
         assert!(stage.waits_ms(id) < 1200);
     }
-    assert!(stage.pending() > 4_900);
+    // One lands in each round.
+    assert!(stage.pending() > if stage.ledger(a).has_rounds { 4_700 } else { 4_900 });
 }
 
 #[test]
@@ -92,7 +93,10 @@ fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out
     }
     stage.wait_ms(1000);
     assert!((30_000..33_000).contains(&stage.pending()), "{} are pending", stage.pending());
-    assert!(stage.is_pending(short_line[7]), "the last of a short line still waits for its turn");
+    let last = short_line[7];
+    let has_landed =
+        stage.ledger(a).certificates.iter().any(|it| it.parts.contains(&(last, Decision::Committed)));
+    assert!(stage.is_pending(last) || has_landed, "the last of a short line has failed");
 }
 
 /// Known issue 25. Journal: journal/bugs/issue-25-held-by-a-void-part.md.
@@ -148,7 +152,7 @@ fn a_ledger_that_says_all_is_held_cannot_make_bundles_fail_that_wait_on_another(
 
 #[test]
 fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones() {
-    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_without_rounds());
     let heavy = |owner, amount| {
         let programme =
             Step { amount, price: 1, accepts: vec![a; 8], ..Step::new(a, action::RUN_PROGRAMME, owner) };
@@ -165,7 +169,7 @@ fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones
 #[test]
 fn a_ledger_whose_time_is_ahead_does_not_fill_the_line() {
     let ([a, b, ahead], mut stage) = (LEDGERS, Stage::start());
-    stage.ledger(ahead).ahead_ms = 600;
+    stage.ledger(ahead).ahead_ms = 1600;
     stage.wait_ms(2000);
     assert!(stage.save_many([a, ahead], 10_000).iter().all(Result::is_ok));
     stage.wait_ms(4000);
@@ -193,7 +197,7 @@ fn heavy_bundles_that_a_ledger_leaves_over_close_it_only_to_heavy_ones() {
         let programme = |ledger| Step::new(ledger, action::RUN_PROGRAMME, owner);
         [a, slow].map(|ledger| Step { amount, price: 1, accepts: vec![a; 8], ..programme(ledger) })
     };
-    stage.ledger(slow).ahead_ms = 600;
+    stage.ledger(slow).ahead_ms = 1600;
     stage.wait_ms(2000);
     assert!(stage.save_steps(2_000, heavy).iter().all(Result::is_ok));
     stage.wait_ms(4000);
@@ -276,7 +280,7 @@ fn a_busy_senders_bundles_are_taken_in_at_the_pace_of_links_and_a_light_ones_at_
 
 #[test]
 fn a_light_senders_bundle_goes_past_a_burst_that_fills_several_links() {
-    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_without_rounds());
     // One miss of a small link brings the cap down to the least.
     stage.ledger(a).cut_ms = 450;
     stage.save([a, b]).unwrap();

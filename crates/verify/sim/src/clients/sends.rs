@@ -412,7 +412,11 @@ mod tests {
     fn a_single_that_was_on_its_way_at_a_cut_counts_towards_the_next_block() {
         let (network, user) = (Story::network(&[(PAYMENTS, 0)]), Story::user(1));
         let ledger = network.ledgers[0].name;
-        let policy = StandardPolicy { block_size: BlockSize { singles: 1, parts: 1 }, ..Default::default() };
+        let policy = StandardPolicy {
+            block_size: BlockSize { singles: 1, parts: 1 },
+            singles_wait_for_cut: true,
+            ..Default::default()
+        };
         let mut story = Story::start_with_policy(0, network, Story::genesis(2, 2), (ledger, policy));
         let pay = vec![Step::transfer(ledger, user.address(), Address([7; 20]), 1)];
         let [first, second] = [(); 2].map(|()| story.sign(&user, 60, pay.clone()));

@@ -2,11 +2,11 @@
 
 mod archives;
 mod backups;
-mod batches;
 mod control;
 pub(crate) mod departures;
 pub(crate) mod history;
 mod keys;
+mod links;
 mod node;
 mod restore;
 mod role;
@@ -122,6 +122,8 @@ pub(crate) struct World {
     lying_archives: LyingArchives,
     pub(crate) liar: Option<Liar>,
     pub(crate) loses: Option<Loses>,
+    /// A slot whose blocks seem to builders to take no more rounds.
+    pub(crate) closed_slot: Option<u64>,
     pub(crate) lies: Option<Lies>,
     /// How long a message takes in a story, by its sender and its receiver.
     pub(crate) delays_ms: Option<Box<dyn Fn(NodeId, NodeId) -> u64>>,
@@ -178,6 +180,7 @@ impl World {
             lying_archives: LyingArchives::new(plan.seed),
             liar: plan.liar.clone().map(|liar| Liar::new(plan.seed, liar)),
             loses: None,
+            closed_slot: None,
             lies: None,
             delays_ms: None,
             short_stalls_one_in: plan.short_stalls_one_in,
@@ -408,6 +411,9 @@ impl World {
         if self.plan.has_damaged_tails && from.is_gateway() {
             letter.bytes = tails::damage(letter.bytes);
         }
+        if let Some(slot) = self.closed_slot.filter(|_| channel == Channel::Service) {
+            letter.bytes = links::missed(&letter.bytes, slot).unwrap_or(letter.bytes);
+        }
         if let Some(lies) = self.lies.as_mut().filter(|_| channel == Channel::Replication) {
             letter.bytes = lies(from, to, letter.bytes);
         }
@@ -421,7 +427,7 @@ impl World {
         };
         let Some(Letter { bytes, .. }) = letter else { return };
         if let Some(close_ms) = self.plan.batches_until_ms.filter(|_| channel == Channel::Service)
-            && let Some(batch) = batches::first_batch(&bytes)
+            && let Some(batch) = links::first_batch(&bytes)
         {
             self.transmit(place, to, channel, batch);
             // The builder finds that the ledger lacks its call, and makes it again.

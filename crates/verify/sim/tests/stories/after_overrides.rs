@@ -274,6 +274,7 @@ fn a_cancelled_bundle_does_not_land_after_a_second_override_on_a_replica_that_th
     story.begin_recovery(first);
     story.wait_ms(5000);
     let purchase = purchase(&mut story, 1, 60);
+    story.close_slot();
     let id = story.send(&purchase).unwrap();
     let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
     assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Failed(_)));
@@ -308,6 +309,7 @@ fn a_cancelled_bundle_does_not_land_though_the_only_ledger_that_had_staged_it_lo
         [from, to].iter().any(|it| [survivor, behind].contains(it) || it.group == TICKETS)
     });
     let purchase = purchase(&mut story, 1, 60);
+    story.close_slot();
     let id = story.send(&purchase).unwrap();
     let cancellation = Story::user(1).cancel(purchase.bundle.network, id);
     assert!(matches!(story.ask(0, Cancel { cancellation }).unwrap().status, Status::Failed(_)));
@@ -367,7 +369,7 @@ fn a_part_that_only_a_deposed_leader_had_voided_comes_back_when_its_ledger_loses
         let mut cut_at_ms = u64::MAX;
         story.lose(move |now_ms, from, to, message| {
             if is_offer(message) {
-                cut_at_ms = cut_at_ms.min(now_ms + 500);
+                cut_at_ms = cut_at_ms.min(now_ms + 400);
             }
             let is_cut = now_ms >= cut_at_ms && [from, to].contains(&survivor);
             let is_behind = is_behind_early && [from, to].contains(&behind);

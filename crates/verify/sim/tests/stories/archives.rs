@@ -91,6 +91,14 @@ impl Shop {
         self.land_within(steps, limit_ms, |_| {});
     }
 
+    /// Makes so many blocks with a part each.
+    fn buy_in_each_slot(&mut self, slots: usize) {
+        for _ in 0..slots {
+            self.story.close_slot();
+            self.buy_within(RETURN_MS);
+        }
+    }
+
     /// Singles and bundles both land as fast as ever.
     #[track_caller]
     fn trade_for(&mut self, duration_ms: u64) {
@@ -98,6 +106,8 @@ impl Shop {
         while self.story.now_ms() < end_ms {
             self.pay_while(|_| {});
             self.buy_within(SINGLE_MS);
+            // At the pace of rounds the buyer would run out of money.
+            self.story.wait_until_slot_age(100);
         }
     }
 
@@ -580,14 +590,14 @@ fn a_recovered_ledger_gets_its_history_though_the_only_archive_with_the_newest_c
         let story = Story::found_with_tiny_files(0, Story::network(&CASH_AND_TICKETS), genesis(2, BALANCE));
         let mut shop = Shop { story, landed: Vec::new(), seats: 0 };
         shop.story.wait_ms(5000);
-        (0..8).for_each(|_| shop.buy_within(RETURN_MS));
+        shop.buy_in_each_slot(8);
         shop.story.lie(move |from, to, bytes| match wire::decode(&bytes) {
             Ok(ToArchive::Transfer(_)) if from.group == CASH && to.group == ARCHIVES && to != ahead => {
                 Bytes::new()
             }
             _ => bytes,
         });
-        (0..20).for_each(|_| shop.buy_within(RETURN_MS));
+        shop.buy_in_each_slot(20);
         let behind = archive((ahead.number + 1) % 3);
         assert!(shop.kept(ahead, CASH).first > shop.kept(behind, CASH).checkpoint);
         let (story, survivor) = (&mut shop.story, NodeId { group: CASH, number: 0 });

@@ -1,16 +1,16 @@
 //! Offers that come in batches, as from a builder of release 0.3.0, and faults that strike between two of them.
 
 use sb_client::api::{GetHead, GetHeader};
-use sb_group::Request;
+use sb_group::{Message, Request};
 use sb_host::Point;
-use sb_protocol::{BundleId, Name, Network, Step};
+use sb_protocol::{BundleId, Name, Network, Status, Step};
 use sb_sim::{Auditor, Story};
 
 use crate::{
-    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, buy_seats,
+    BUILDER, CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
     genesis,
-    machines::{boot, kill},
+    machines::{boot, follower, kill},
     messages::request,
     stalled_bundles::at_home,
 };
@@ -40,7 +40,8 @@ impl Market {
         let mut story = start(seed, Network { delay_ms, ..Story::network(&THREE_LEDGERS) });
         story.delay_by(|_, _| 1);
         story.lose(move |_, _, to, message| {
-            Some(to.group) == ledger && matches!(request(message), Some(Request::Offer { last: true, .. }))
+            let is_last = matches!(request(message), Some(Request::Offer { last: true, .. }));
+            Some(to.group) == ledger && (is_last || matches!(message, Some(Message::Relayed { .. })))
         });
         let mut market =
             Self { story, auditor: Auditor::default(), trades: Vec::new(), purchases: Vec::new() };
@@ -62,6 +63,15 @@ impl Market {
                 self.story.sign(&buyer, 60, buy_seats(buyer.address(), FEES, number as u32 + 1, 1));
             self.purchases.push(self.auditor.send(&mut self.story, purchase));
         }
+    }
+
+    /// The link that each of `ids` has landed in, if it has.
+    fn links(&mut self, ids: &[BundleId]) -> Vec<Option<u64>> {
+        let link = |&id: &BundleId| match self.story.status(id) {
+            Status::Applied { at } => Some(at),
+            _ => None,
+        };
+        ids.iter().map(link).collect()
     }
 
     fn ids(&self) -> Vec<BundleId> {
@@ -186,6 +196,43 @@ fn a_group_that_loses_every_disk_with_half_a_link_is_recovered_whole() {
         story.recover(survivor);
         story.wait_ms(4000);
     });
+}
+
+/// The next batch spends a credit of the held one, and so runs differently on a replica that has forgotten either.
+#[test]
+fn a_replica_that_restarts_from_a_checkpoint_with_held_batches_runs_the_next_batch_alike() {
+    let mut market = Market::open_losing(0, Some(CASH));
+    let replica = follower(&mut market.story, CASH);
+    let held_at = market.story.replica(replica).unwrap().applied_index;
+    // These fill its log.
+    let stranger = Story::user(1000);
+    let unfunded = Vec::from_iter((0..200).map(|_| market.story.sign_payment(&stranger, 60, &[CASH])));
+    market.story.send_all(&unfunded);
+    market.story.wait_for("a checkpoint", |story| story.replica(replica).unwrap().checkpoint_index > held_at);
+    assert_eq!(market.story.times_reached(Point::AfterDecide), 0, "the story needs the link to be open");
+    market.story.kill(replica);
+    market.story.heal();
+    market.story.wait_ms(1000);
+    let trades = market.trades.clone();
+    assert_eq!(market.links(&trades), [Some(1); 4], "the story needs a later batch in that block");
+
+    market.story.boot(replica);
+    market.story.wait_ms(2000);
+    market.story.make_leader(replica);
+    market.audit();
+}
+
+#[test]
+fn a_ledger_that_misses_later_batches_still_commits_the_first() {
+    let mut market = Market::open_losing(0, Some(TICKETS));
+    market.story.wait_for("every seal", |story| story.times_reached(Point::AfterSeal) == 3);
+    market.story.heal();
+    market.story.wait_ms(2000);
+
+    let (trades, purchases) = (market.trades.clone(), market.purchases.clone());
+    assert_eq!(market.links(&trades), [Some(1); 4]);
+    assert_eq!(market.links(&purchases), [Some(1), Some(1), Some(2), Some(2)]);
+    market.audit();
 }
 
 #[test]

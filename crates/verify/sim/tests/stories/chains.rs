@@ -37,6 +37,7 @@ fn relay(story: &mut Story, buyer: Option<u64>) -> Vec<SignedBundle> {
 /// Sends `bundles` one after another, all in time for the next link.
 fn send_in_order(story: &mut Story, bundles: &[SignedBundle]) -> Vec<BundleId> {
     story.wait_until_slot_age(50);
+    story.close_slot();
     let slot = story.now_ms() / 1000;
     let ids = bundles.iter().map(|bundle| story.send(bundle).unwrap()).collect();
     assert_eq!(story.now_ms() / 1000, slot, "they missed the link");
@@ -116,8 +117,7 @@ fn a_bundle_without_the_money_does_not_wait_for_good_on_a_lender_that_never_land
 }
 
 /// Only the buyer's bundle has a part on the late ledger, and it lands once that has missed so many `slots`.
-fn assert_a_chain_outlasts_a_late_ledger(slots: usize) {
-    let mut story = start();
+fn assert_a_chain_outlasts_a_late_ledger(slots: usize, mut story: Story) {
     let bundles = relay(&mut story, Some(10));
     let ids = send_in_order(&mut story, &bundles);
     lose_offers_to(&mut story, TICKETS);
@@ -132,12 +132,19 @@ fn assert_a_chain_outlasts_a_late_ledger(slots: usize) {
 
 #[test]
 fn a_chain_outlasts_a_ledger_that_is_late_for_two_slots() {
-    assert_a_chain_outlasts_a_late_ledger(2);
+    assert_a_chain_outlasts_a_late_ledger(2, start());
 }
 
 // Known issue: a bundle can fail for lack of funds that a delayed one would have brought.
 #[test]
 #[should_panic(expected = "the chain has broken")]
-fn a_chain_outlasts_a_ledger_that_is_late_for_four_slots() {
-    assert_a_chain_outlasts_a_late_ledger(4);
+fn without_rounds_a_chain_outlasts_a_ledger_that_is_late_for_four_slots() {
+    let story = Story::start_without_rounds(0, Story::network(&THREE_LEDGERS), genesis(TRADERS + 1, BALANCE));
+    assert_a_chain_outlasts_a_late_ledger(4, story);
+}
+
+#[test]
+#[should_panic(expected = "the chain has broken")]
+fn a_chain_outlasts_a_ledger_that_is_late_for_twelve_slots() {
+    assert_a_chain_outlasts_a_late_ledger(12, start());
 }

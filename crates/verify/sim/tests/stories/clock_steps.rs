@@ -53,6 +53,7 @@ fn a_new_leader_cancels_a_bundle_from_before_a_step_of_the_clocks() {
 fn what_expired_during_an_outage_of_the_whole_network_can_be_cancelled() {
     for ledgers in [&[CASH][..], &[CASH, FEES]] {
         let mut story = three_ledgers();
+        story.have_singles_wait_for_the_cut();
         story.wait_until_slot_age(100);
         let signed = pay_on(&mut story, ledgers, 300);
         let id = story.send(&signed).unwrap();
@@ -503,6 +504,7 @@ fn a_correction_of_all_clocks_leaves_nothing_pending_though_small_ones_follow() 
 /// Sends two singles with this life while `groups` are 2.5 s ahead. Those that are acknowledged must end in time.
 fn send_to_a_full_block_while_ahead(groups: &[Name], lifetime_s: u32) -> Vec<Status> {
     let mut story = three_ledgers();
+    story.have_singles_wait_for_the_cut();
     set_clocks(&mut story, groups, 2500);
     story.wait_ms(25_000);
     // With 3 s to live, the second misses the last cut at which it could land, and has room in the next.

@@ -152,6 +152,7 @@ fn a_ledger_that_boots_behind_takes_no_expired_single_from_its_first_moment_and_
 #[test]
 fn a_single_that_was_saved_in_time_does_not_land_late_on_a_ledger_that_boots_behind() {
     let mut story = three_ledgers();
+    story.have_singles_wait_for_the_cut();
     story.wait_until_slot_age(100);
     let single = pay_on(&mut story, &[CASH], 70);
     let id = story.send(&single).unwrap();
@@ -182,6 +183,7 @@ fn no_clocks_but_its_own_cost_a_ledger_a_single() {
 fn what_expired_during_one_groups_outage_fails_as_soon_as_it_is_back() {
     for (home, ledgers) in [(BUILDER, &[CASH, FEES][..]), (CASH, &[CASH])] {
         let mut story = three_ledgers();
+        story.have_singles_wait_for_the_cut();
         story.wait_until_slot_age(100);
         let signed = pay_on(&mut story, ledgers, 60);
         let id = story.send(&signed).unwrap();
@@ -793,12 +795,22 @@ fn a_ledger_that_boots_an_hour_ahead_takes_good_singles() {
     assert_good_singles_land(&mut story);
 }
 
-// Known issue: a ledger whose clocks are off takes no bundles.
+// Known issue: without rounds, a ledger whose clocks are off takes no bundles.
 #[test]
 #[should_panic(expected = "600 ms off, the bundle is Pending")]
+fn without_rounds_a_ledger_whose_clocks_are_600_ms_off_takes_bundles() {
+    with_clocks_600_ms_off(0);
+}
+
+#[test]
 fn a_ledger_whose_clocks_are_600_ms_off_takes_bundles() {
+    with_clocks_600_ms_off(Story::ROUND_MS);
+}
+
+fn with_clocks_600_ms_off(round_ms: u64) {
     for by_ms in [0, 600, -600] {
         let mut story = three_ledgers();
+        story.set_round_ms(round_ms);
         story.members(FEES).into_iter().for_each(|id| story.move_clock(id, by_ms));
         story.wait_ms(30_000);
         let bundle = pay_on(&mut story, &[CASH, FEES], 60);

@@ -53,6 +53,7 @@ fn what_has_expired_by_all_clocks_is_refused_as_expired_even_after_an_outage_of_
 fn a_saved_single_does_not_land_once_it_has_expired_by_the_gateways_and_the_archives() {
     for off_ms in (90_000..91_000).step_by(170) {
         let mut story = three_ledgers();
+        story.have_singles_wait_for_the_cut();
         story.wait_until_slot_age(100);
         let single = pay_on(&mut story, &[CASH], 70);
         let id = story.send(&single).unwrap();
@@ -70,6 +71,7 @@ fn a_saved_single_that_was_too_late_by_its_witnesses_does_not_land_once_they_fal
     tell_each([false, true], |restarts| {
         // Its replicas take checkpoints every few seconds.
         let mut story = Story::found_with_tiny_files(0, Story::network(&THREE_LEDGERS), genesis(2, 1000));
+        story.have_singles_wait_for_the_cut();
         story.wait_ms(5000);
         story.wait_until_slot_age(100);
         let single = pay_on(&mut story, &[CASH], 170);

@@ -33,7 +33,7 @@ use crate::{
 const PRICE: u64 = 10;
 /// Each user's, on each ledger with money.
 const BALANCE: u64 = 100;
-const ROUND_MS: u64 = 40;
+const ROUND_MS: u64 = Story::ROUND_MS;
 
 /// Tickets and cash are on EVM ledgers, and fees on a built-in one.
 fn network() -> Network {
@@ -267,7 +267,7 @@ fn bundles_that_another_ledger_keeps_out_do_not_stand_in_the_way_for_ever() {
 
 #[test]
 fn a_crowd_of_parts_that_wait_for_each_other_takes_no_checks_time_from_a_new_bundle() {
-    let mut story = Story::start(0, Network { slot_ms: 200, ..network() }, genesis(2, 5));
+    let mut story = Story::start_without_rounds(0, Network { slot_ms: 200, ..network() }, genesis(2, 5));
     let nuisance = deploy_nuisance(&mut story, TICKETS);
     let steps = vec![
         Step::call(CASH, address(0), SHOP, Vec::new()),
@@ -366,7 +366,13 @@ fn a_bundle_that_came_after_the_cut_waits_for_the_saved_single_that_pays_for_it(
 
 #[test]
 fn a_backlog_that_is_too_large_for_one_check_lands_in_order() {
-    let mut story = Story::start(0, Network { slot_ms: 200, ..network() }, genesis(1200, 1000));
+    // The check that a round began with is sent again, and has only the first call's bundles.
+    [(0, 375), (ROUND_MS, 200)].into_iter().for_each(|(round_ms, first)| land_a_backlog(round_ms, first));
+}
+
+fn land_a_backlog(round_ms: u64, in_first_check: usize) {
+    let mut story =
+        Story::start_with_rounds(0, Network { slot_ms: 200, ..network() }, genesis(1200, 1000), round_ms);
     story.lose(|_, _, _, message| matches!(request(message), Some(Request::Check { .. })));
     let ids =
         Vec::from_iter((0..6).flat_map(|it| send_checkouts(&mut story, 200 * it..200 * (it + 1), CASH)));
@@ -381,7 +387,11 @@ fn a_backlog_that_is_too_large_for_one_check_lands_in_order() {
         false
     });
     story.wait_ms(2000);
-    assert_eq!(first_tried.get(), Some(&375), "a check gets 30 ms of such a slot, at first for 80 µs a mint");
+    assert_eq!(
+        first_tried.get(),
+        Some(&in_first_check),
+        "a check gets 30 ms of such a slot, at first for 80 µs a mint"
+    );
     assert_eq!(story.tally(&ids[..1000]), [("applied", 1000)].into());
     assert_eq!(story.tally(&ids[1000..]), [("reverted", 200)].into());
 }

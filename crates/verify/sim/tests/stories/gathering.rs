@@ -49,7 +49,7 @@ fn watch_calls_to_cash(story: &mut Story) -> Rc<RefCell<Seen>> {
 #[test]
 fn a_ledger_gets_few_calls_and_every_staged_bundle_has_its_hints() {
     let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
-    let mut story = Story::start(0, network.clone(), Story::genesis(2, 10_000));
+    let mut story = Story::start_without_rounds(0, network.clone(), Story::genesis(2, 10_000));
     story.wait_ms(2000);
     let seen = watch_calls_to_cash(&mut story);
     let (alice, mut ids) = (Story::user(1), Vec::new());

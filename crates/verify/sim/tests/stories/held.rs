@@ -47,6 +47,7 @@ fn payroll(story: &mut Story, count: u64) -> Vec<SignedBundle> {
 /// Sends `bundles` in time for the next slot's link. Some of so heavy a burst may be refused.
 fn send(story: &mut Story, bundles: &[SignedBundle]) -> Vec<BundleId> {
     story.wait_until_slot_age(100);
+    story.close_slot();
     let ids = story.send_all(bundles);
     assert!(ids.len() >= bundles.len() * 6 / 10, "{} were taken", ids.len());
     ids

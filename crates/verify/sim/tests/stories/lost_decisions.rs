@@ -17,7 +17,7 @@ fn override_after_an_instalment(
     is_cast: bool,
     carols: Option<Vec<Step>>,
 ) -> (Story, [BundleId; 2]) {
-    let mut story = Story::start(0, network, genesis(4, 100));
+    let mut story = Story::start_without_rounds(0, network, genesis(4, 100));
     let (alice, bob, leader) = (Story::user(1), Story::user(2), story.leader(BUILDER));
     let mut lost = story.members(BUILDER);
     let survivor = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
@@ -97,6 +97,7 @@ fn holds_end_after_an_override_on_a_replica_that_has_another_link_of_the_same_sl
         let [first, second] = [(&alice, 1), (&bob, 2)]
             .map(|(buyer, seat)| story.sign(buyer, 300, buy_seats(buyer.address(), CASH, seat, 1)));
         story.wait_until_slot_age(500);
+        story.close_slot();
         story.send(&first).unwrap();
 
         story.wait_until_slot_age(0);

@@ -103,7 +103,7 @@ fn a_deposed_leaders_close_does_not_void_what_a_ledger_has_applied() {
     let mut cut_at_ms = u64::MAX;
     story.lose(move |now_ms, from, to, message| {
         if is_offer(message) {
-            cut_at_ms = cut_at_ms.min(now_ms + 500);
+            cut_at_ms = cut_at_ms.min(now_ms + 400);
         }
         let is_cut = now_ms >= cut_at_ms && [from, to].contains(&survivor);
         is_cut || to == survivor && is_vote(message) || to.group == TICKETS && is_certificate(message)
@@ -435,7 +435,7 @@ fn a_deposed_leaders_close_does_not_void_what_was_told_as_applied() {
     let mut cut_at_ms = u64::MAX;
     story.lose(move |now_ms, from, to, message| {
         if is_offer(message) {
-            cut_at_ms = cut_at_ms.min(now_ms + 500);
+            cut_at_ms = cut_at_ms.min(now_ms + 400);
         }
         let is_cut = now_ms >= cut_at_ms && [from, to].contains(&survivor);
         is_cut || to == survivor && is_vote(message) || is_certificate(message)

@@ -284,6 +284,7 @@ fn an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_po
     let story = &mut sale.story;
     let policy = StandardPolicy { deny: [buyer.address()].into(), ..StandardPolicy::default() };
     let purchase = story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 3, 1));
+    story.close_slot();
     let id = story.send(&purchase).unwrap();
     story.members(TICKETS).into_iter().for_each(|it| story.change_policy(it, policy.clone()));
 
@@ -294,19 +295,24 @@ fn an_overridden_ledger_serves_again_though_it_once_voted_for_a_part_that_its_po
         match message {
             _ if [from, to].contains(&survivor) => return true,
             Some(Message::Call { serial, request, .. }) if to.group == TICKETS => {
-                if let Request::Offer { number, base, .. } = &**request {
+                if let Request::Offer { number, base, .. } | Request::Round { number, base, .. } = &**request
+                {
                     offers.insert((from, *serial), LinkAt::on(base, BUILDER, *number));
                 }
             }
             Some(&Message::Answer { serial, stamp, .. }) if from.group == TICKETS => {
                 let Some(link) = offers.remove(&(to, serial)) else { return false };
                 let shares = vec![Share { peer: CASH, accepted: root([id]) }];
-                let vote = Vote::sign(&Story::key(TICKETS), (name, TICKETS, link), Vec::new(), shares);
-                told.lock().unwrap().push((
-                    from,
-                    to,
-                    Message::Answer { serial, stamp, response: Response::Vote { vote, covers: 1 } },
-                ));
+                let (key, signer) = (Story::key(TICKETS), (name, TICKETS, link));
+                let response = if link.is_round() {
+                    let so_far = (sb_protocol::Hash::default(), link.number);
+                    Response::RoundVote(
+                        sb_protocol::RoundVote::sign(&key, signer, Vec::new(), shares, so_far).into(),
+                    )
+                } else {
+                    Response::Vote { vote: Vote::sign(&key, signer, Vec::new(), shares), covers: 1 }
+                };
+                told.lock().unwrap().push((from, to, Message::Answer { serial, stamp, response }));
                 return true;
             }
             _ => {}

@@ -22,7 +22,8 @@ fn fill_a_block(story: &mut Story) -> Vec<BundleId> {
 #[test]
 fn singles_that_expired_in_an_outage_take_no_room_from_new_ones() {
     let block_size = BlockSize { singles: BLOCK as u32, ..BlockSize::default() };
-    let policy = (CASH, StandardPolicy { block_size, ..StandardPolicy::default() });
+    let policy =
+        (CASH, StandardPolicy { block_size, singles_wait_for_cut: true, ..StandardPolicy::default() });
     let mut story = Story::start_with_policy(0, Story::network(&CASH_AND_TICKETS), genesis(2, 1000), policy);
     let old = fill_a_block(&mut story);
     story.members(CASH).into_iter().for_each(|id| story.kill(id));

@@ -1,6 +1,5 @@
 //! Bundles that are put behind others for a reason that no longer holds, or that is not their ledger's.
 
-use sb_group::{Message, Response};
 use sb_ledger::{BlockSize, Order, StandardPolicy};
 use sb_protocol::{
     Name, Network, Step,
@@ -8,7 +7,9 @@ use sb_protocol::{
 };
 use sb_sim::Story;
 
-use crate::{BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, buy_seats, genesis};
+use crate::{
+    BUILDER, CASH, CASH_AND_TICKETS, FEES, SHOP, THREE_LEDGERS, buy_seats, genesis, messages::is_vote,
+};
 
 const TIPS: Name = Name::new("payments-2");
 
@@ -16,9 +17,7 @@ const TIPS: Name = Name::new("payments-2");
 fn a_minute_after_lost_votes() -> Story {
     let network = Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat());
     let (mut story, alice) = (Story::start(0, network, genesis(3, 1000)), Story::user(1));
-    story.lose(|_, from, _, message| {
-        from.group == FEES && matches!(message, Some(Message::Answer { response: Response::Vote { .. }, .. }))
-    });
+    story.lose(|_, from, _, message| from.group == FEES && is_vote(message));
     let purchase = story.sign(&alice, 4, buy_seats(alice.address(), FEES, 9, 1));
     let id = story.send(&purchase).unwrap();
     story.wait_ms(6000);

@@ -27,6 +27,7 @@ use crate::{
 pub(crate) fn start() -> Story {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(5, 100));
     story.wait_until_slot_age(500);
+    story.close_slot();
     story
 }
 
@@ -48,6 +49,7 @@ fn restart_on(story: &mut Story, disks: &Backups, down: &[Name]) {
 
 /// Opens a link of a purchase with `CASH` and one with `FEES`. The vote of `TICKETS` is lost.
 pub(crate) fn open_a_link(story: &mut Story) -> [BundleId; 2] {
+    story.close_slot();
     let ids = [order(story, 1, CASH), order(story, 2, FEES)];
     story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
     story.wait_until_slot_age(100);
@@ -79,8 +81,7 @@ fn a_link_that_backups_have_open_ends_as_the_ledger_that_was_down_has_settled_it
         let [id, _] = open_a_link(&mut story);
         let backups = back_up(&story, &[BUILDER]);
         story.lose(move |_, from, to, message| {
-            let is_news = !matches!(message, Some(Message::Ping { .. }))
-                && !matches!(message, Some(Message::Call { request, .. }) if matches!(**request, sb_group::Request::Offer { .. }));
+            let is_news = !matches!(message, Some(Message::Ping { .. })) && !is_offer(message);
             from.group == BUILDER && [TICKETS, FEES].contains(&to.group) && is_news
                 || !is_committed && from.group == TICKETS && is_vote(message)
         });

@@ -278,9 +278,10 @@ fn a_leader_that_has_gone_for_its_callers_complaints_does_not_get_the_lead_back(
 #[test]
 fn a_leader_that_was_late_for_a_while_gets_the_lead_back() {
     let network = Network { delay_ms: 20, gateways: vec![0, 1, 2], ..Story::network(&THREE_LEDGERS[..2]) };
-    let (mut story, home) = (Story::start(0, network, genesis(2, 1000)), NodeId { group: CASH, number: 0 });
+    let (mut story, home) =
+        (Story::start_without_rounds(0, network, genesis(2, 1000)), NodeId { group: CASH, number: 0 });
     story.wait_ms(4000);
-    // Too little for it to go by itself.
+    // Too little for it to go by itself, or to miss a round.
     story.delay(home, 90);
     shop(&mut story, 4000, 500, |_, _| {});
     assert_ne!(story.leader(CASH), home);

@@ -21,7 +21,8 @@ use crate::{
 fn until_the_snapshot(age_ms: u64) -> (Story, BundleId) {
     let mut story = start();
     let [id, _] = open_a_link(&mut story);
-    story.wait_until_slot_age(age_ms);
+    // A round gives up on its votes sooner than a whole link does.
+    story.wait_until_slot_age(if story.has_rounds() { age_ms.min(450) } else { age_ms });
     (story, id)
 }
 

@@ -460,11 +460,23 @@ fn a_bundle_spends_in_one_slot_what_another_groups_bundle_brings() {
 // Known issue: a ledger that falls silent delays the other bundles of that slot.
 #[test]
 #[should_panic(expected = "beside a silent ledger: true")]
+fn without_rounds_a_ledger_that_falls_silent_delays_no_bundle_that_does_not_touch_it() {
+    beside_a_silent_ledger(0);
+}
+
+#[test]
 fn a_ledger_that_falls_silent_delays_no_bundle_that_does_not_touch_it() {
+    beside_a_silent_ledger(Story::ROUND_MS);
+}
+
+fn beside_a_silent_ledger(round_ms: u64) {
     for is_silent in [false, true] {
-        let (mut story, bob) =
-            (Story::start(0, Story::network(&THREE_LEDGERS), genesis(3, 100)), Story::user(2));
+        let (mut story, bob) = (
+            Story::start_with_rounds(0, Story::network(&THREE_LEDGERS), genesis(3, 100), round_ms),
+            Story::user(2),
+        );
         story.wait_until_slot_age(100);
+        story.close_slot();
         let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, bob.address(), SHOP, 1));
         let bundles = [purchase(&mut story, CASH, 1, 60), story.sign(&bob, 60, steps.into())];
         let [_, id] = bundles.map(|bundle| story.send(&bundle).unwrap());

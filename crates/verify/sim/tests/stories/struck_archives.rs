@@ -102,6 +102,7 @@ impl Scene {
     fn trade(&mut self) -> ([BundleId; 2], [BundleId; 5]) {
         let singles @ [_gift, _overdraft] = [self.pay(1, 9), self.pay(8, 1)];
         self.story.wait_ms(2000);
+        self.story.close_slot();
         let [paid_by_the_gift, unpaid, cancelled] = [9, 8, 3].map(|user| self.buy(user));
         let cancellation = Story::user(3).cancel(Story::network(&THREE_LEDGERS).name, cancelled);
         self.auditor.cancel(&mut self.story, cancellation);

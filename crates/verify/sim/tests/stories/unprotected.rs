@@ -157,6 +157,7 @@ fn lost_singles_are_listed_with_their_bodies_and_fail_for_good() {
 fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
     for is_heard in [true, false] {
         let mut story = start_with_damaged_tails(1);
+        story.have_singles_wait_for_the_cut();
         story.wait_until_slot_age(100);
         let signed = payment(&mut story, 1);
         let id = story.send(&signed).unwrap();
@@ -180,11 +181,13 @@ fn an_archived_single_runs_again_only_if_nobody_has_heard_its_outcome() {
 #[test]
 fn the_list_is_incomplete_if_only_a_block_has_shown_the_outcome_of_an_archived_single() {
     let mut story = start_with_damaged_tails(9);
+    story.have_singles_wait_for_the_cut();
     story.wait_until_slot_age(100);
     let signed = payment(&mut story, 1);
     let id = story.send(&signed).unwrap();
     story.lose(|_, from, to, _| from.group == CASH && (to.group == ARCHIVES || to == NodeId::gateway(0)));
-    story.wait_ms(1300);
+    // A block that takes rounds is sealed at its slot's end.
+    story.wait_ms(if story.has_rounds() { 2300 } else { 1300 });
     let height = story.ask(1, GetHead { ledger: CASH }).unwrap().height;
     assert_eq!(story.ask(1, GetBlock { ledger: CASH, height }).unwrap().own[0].id, id);
 
@@ -372,6 +375,7 @@ fn the_list_is_incomplete_though_only_the_gateways_that_are_put_back_had_heard_t
 /// the gateway that told it. That gateway stops the ledger `later_ms` after.
 fn decide_again(after_ms: u64, later_ms: u64) -> (Story, NotedSingle) {
     let mut story = start(12);
+    story.have_singles_wait_for_the_cut();
     story.wait_until_slot_age(100);
     let signed = payment(&mut story, 1);
     let id = story.send(&signed).unwrap();
@@ -556,7 +560,27 @@ fn no_offer_vote_or_certificate_leaves_a_group_before_its_archives_have_it() {
         let signed = purchase(&mut story, 1);
         let id = story.send(&signed).unwrap();
         let ((group, is_step), mut is_cut_off) = (steps[place], place == 0);
+        let mut last_offered = 0;
         story.lose(move |_, from, to, message| {
+            // In a far network the first round may come too late for its block, and be void before anyone has voted.
+            let is_an_earlier_void = |it: &sb_protocol::Certificate, last_offered| {
+                let commits = it.ids(sb_protocol::Decision::Committed).next().is_some();
+                !(commits || is_cut_off && it.link.number == last_offered)
+            };
+            match crate::messages::request(message) {
+                Some(sb_group::Request::Round { number, .. }) if !is_cut_off => last_offered = *number,
+                Some(sb_group::Request::Settle(it))
+                    if it.link.is_round() && is_an_earlier_void(it, last_offered) =>
+                {
+                    return false;
+                }
+                Some(sb_group::Request::End { certificate, .. })
+                    if is_an_earlier_void(certificate, last_offered) =>
+                {
+                    return false;
+                }
+                _ => {}
+            }
             assert!(from.group != group || !is_step(message), "step {place} at {delay_ms} ms");
             is_cut_off |= place > 0 && steps[place - 1].1(message);
             is_cut_off && (from.group, to.group) == (group, ARCHIVES)

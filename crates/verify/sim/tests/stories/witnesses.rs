@@ -9,7 +9,7 @@ use std::{
 };
 
 use sb_client::api::{GetPart, GetStatus, SendBundle, WaitForOutcome};
-use sb_group::{Message, Response, WitnessMessage};
+use sb_group::{Message, WitnessMessage};
 use sb_host::MemoryDisk;
 use sb_protocol::{BuilderInfo, BundleId, LedgerInfo, Name, Network, NodeId, PartStatus, Status, Step};
 use sb_replica::{Operation, probe::Loss};
@@ -21,7 +21,7 @@ use crate::{
     chance::{Dice, tell_each},
     genesis, is_certificate,
     machines::{back_up, boot, kill, kill_peers, nodes, put_back},
-    messages::is_witness_message,
+    messages::{is_vote, is_witness_message},
     old_disks::cut_off_from_outsiders,
     tell_all,
 };
@@ -260,6 +260,7 @@ fn old_disks_do_not_lose_what_was_acknowledged_a_moment_ago() {
 fn old_disks_do_not_lose_an_outcome_that_was_told_a_moment_ago() {
     for is_polled in [false, true] {
         let mut story = start();
+        story.have_singles_wait_for_the_cut();
         story.wait_until_slot_age(500);
         let payment = vec![Step::transfer(CASH, Story::user(1).address(), SHOP, 1)];
         let bundle = story.sign(&Story::user(1), 600, payment);
@@ -297,6 +298,7 @@ fn old_disks_do_not_lose_their_part_of_a_bundle_that_was_applied_a_moment_ago() 
         story.make_leader(NodeId { group: BUILDER, number: leader });
         story.wait_ms(1_000);
         story.wait_until_slot_age(500);
+        story.close_slot();
         let purchase = story.sign(&Story::user(1), 600, buy_seats(Story::user(1).address(), CASH, 1, 1));
         let id = story.send(&purchase).unwrap();
         story.wait_until_slot_age(950);
@@ -343,14 +345,10 @@ fn stops_without_the_ledgers_leaders((mut story, backups): (Story, Vec<(NodeId, 
 /// Returns backups of the builder group that have the link open.
 fn settle_on_one_ledger(mut story: Story) -> (Story, Vec<(NodeId, MemoryDisk)>) {
     story.wait_until_slot_age(500);
+    story.close_slot();
     let purchase = story.sign(&Story::user(1), 600, buy_seats(Story::user(1).address(), CASH, 1, 1));
     let id = story.send(&purchase).unwrap();
-    story.lose(|_, _, _, it| {
-        matches!(
-            it,
-            Some(Message::Answer { response: Response::Vote { .. }, .. } | Message::WitnessMessage(_))
-        )
-    });
+    story.lose(|_, _, _, it| is_vote(it) || is_witness_message(it));
     story.wait_until_slot_age(100);
     let backups = back_up(&story, &[BUILDER]);
     story.lose(|_, from, to, message| {
