@@ -48,7 +48,7 @@ def strike(history: History, call: dict[str, Any], fault: Fault) -> list[dict[st
         return [item.pop("result") for item in struck]
     if method == "sb_getReceipt":
         if is_at_stake(history, call["params"]["id"], fault):
-            del call["result"]
+            call["lost_receipt"] = call.pop("result")
     elif "bundle" in call and method != "sb_sendAndWait":
         if history.home(call["bundle"]) == group and (isinstance(result, str) or "result" in result[0]):
             del call["result"]
@@ -93,6 +93,19 @@ def no_subscriber_is_led_across_a_fork(history: History) -> Iterator[str]:
             yield f"{subscription} sent a block that was lost, and then {call['result']['seal']['header']}"
 
 
+def lost_receipts_were_genuine(history: History) -> Iterator[str]:
+    """A receipt of such a time has true signatures and proofs, though its blocks may be in no chain."""
+    for call in history.calls:
+        if "lost_receipt" in call and not promises.is_genuine(history, call["params"]["id"], call["lost_receipt"]):
+            yield f"the receipt of {call['params']['id']}, from a time that was given up, proves nothing"
+
+
+def a_lost_receipt_is_forged(history: History) -> None:
+    call = history.answered["sb_getReceipt"][-1]
+    call["lost_receipt"] = call.pop("result")
+    call["lost_receipt"]["parts"][0]["proof"]["count"] += 1
+
+
 def a_lost_id_is_unknown(history: History) -> None:
     report = next(report for fault in losses(history) if not fault.get("unnoticed") for report in saved_in(fault))
     mutations.hear(history, math.inf, "sb_getStatus", {}, {"id": report["id"], "status": 0})
@@ -102,5 +115,5 @@ def a_subscription_goes_on(history: History) -> None:
     history.answered["sb_block"][0]["lost_block"] = {}
 
 
-SAFETY: list[Any] = [what_was_given_up_is_not_denied, no_subscriber_is_led_across_a_fork]
-LIES: list[tuple[Any, Any]] = list(zip(SAFETY, [a_lost_id_is_unknown, a_subscription_goes_on], strict=True))
+SAFETY: list[Any] = [what_was_given_up_is_not_denied, no_subscriber_is_led_across_a_fork, lost_receipts_were_genuine]
+LIES: list[tuple[Any, Any]] = list(zip(SAFETY, [a_lost_id_is_unknown, a_subscription_goes_on, a_lost_receipt_is_forged], strict=True))

@@ -87,7 +87,7 @@ class Replay:
 
 class History:
     def __init__(self, record):
-        vars(self).update({"key_changes": {}} | record)
+        vars(self).update({"key_changes": {}, "had_rounds": True} | record)
         self.sends, self.statuses, self.parts = defaultdict(list), defaultdict(list), defaultdict(list)
         self.known_applied, self.answered, self.catch_ups = {}, defaultdict(list), {}
         self.ended = {call["params"]["subscription"] for call in self.calls if call["method"] == "sb_outcomes" and "error" in call}

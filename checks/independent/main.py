@@ -128,6 +128,7 @@ async def experiment(options, record):
             for watcher in watchers:
                 watcher.cancel()
             await clients.close()
+            record["had_rounds"] = network.had_rounds or network.has_rounds()
             record["sizes"] = {ledger: await (await successor(network.groups[ledger])).metric("state_bytes") for ledger in clients.ledgers}
             if hasattr(trial, "afterwards"):
                 await trial.afterwards(network, clients)

@@ -311,7 +311,9 @@ def linearizable_reads(history):
     for call, replay, value, compute in reads(history):
         at_its_point = writes_that_give(value, replay, compute, replay.span(point := call["result"]["asOf"]))
         at_its_time = writes_that_give(value, replay, compute, replay.window(call["start"], call["end"]))
-        if not at_its_point:
+        if point.get("withParts") and not history.had_rounds:
+            yield f"it shows parts of an open block, in a network without rounds: {call}"
+        elif not at_its_point:
             yield f"the replay has another value at that point: {call}"
         elif not (at_its_time & at_its_point if point.get("withParts") else at_its_time):
             yield f"stale or early: {call}"
@@ -440,28 +442,34 @@ def subscribers_hear(history):
             yield f"{agreed} never told of {id}"
 
 
+def is_genuine(history, id, receipt):
+    """Whether its signatures and proofs hold."""
+    ledgers, commit = ledgers_of(receipt["bundle"]), receipt.get("commit")
+    headers = [part["block"]["header"] for part in receipt["parts"]]
+    good = id == bundle_id(receipt["bundle"], bundle_digest(receipt["bundle"]), list(history.chains))
+    good &= [header["ledger"] for header in headers] == ledgers and bool(commit) == (len(ledgers) > 1)
+    restored = []
+    for part, header in zip(receipt["parts"], headers):
+        top = root_by_proof(id, part["proof"])
+        is_restored = top == header["own"] and any(fault.get("loses_parts") and fault["group"] == header["ledger"] for fault in history.faults)
+        restored.append(is_restored)
+        good &= is_sealed(history, part["block"], id) and (top == header["own"] if not commit or is_restored else (
+            {"group": commit["link"]["group"], "number": commit["link"]["number"], "accepted": top} in header["links"]
+            and header["slot"] == commit["link"]["slot"]))
+    if commit:
+        digests = [certificate_digest(commit["link"], ledger, root_by_proof(id, commit["proof"]), commit["void"]) for ledger in ledgers]
+        good &= any((restored[place] or commit["link"]["height"] == headers[place]["height"])
+                    and history.has_signed(commit["link"]["group"], commit["link"], digests[place], commit["signature"], id)
+                    for place in range(len(ledgers) if restored[0] else 1))
+    return good
+
+
 def receipts(history):
     for call in history.answered["sb_getReceipt"]:
         id, receipt = call["params"]["id"], call["result"]
-        ledgers, commit = ledgers_of(receipt["bundle"]), receipt.get("commit")
-        headers = [part["block"]["header"] for part in receipt["parts"]]
-        good = id == bundle_id(receipt["bundle"], bundle_digest(receipt["bundle"]), list(history.chains))
-        good &= [header["ledger"] for header in headers] == ledgers and bool(commit) == (len(ledgers) > 1)
-        restored = []
-        for part, header in zip(receipt["parts"], headers):
-            top = root_by_proof(id, part["proof"])
-            is_restored = top == header["own"] and any(fault.get("loses_parts") and fault["group"] == header["ledger"] for fault in history.faults)
-            restored.append(is_restored)
-            good &= is_sealed(history, part["block"], id) and (top == header["own"] if not commit or is_restored else (
-                {"group": commit["link"]["group"], "number": commit["link"]["number"], "accepted": top} in header["links"]
-                and header["slot"] == commit["link"]["slot"]))
-            good &= [block["seal"] for block in history.chains[header["ledger"]][header["height"] - 1:header["height"]]] == [part["block"]]
-        if commit:
-            digests = [certificate_digest(commit["link"], ledger, root_by_proof(id, commit["proof"]), commit["void"]) for ledger in ledgers]
-            good &= any((restored[place] or commit["link"]["height"] == headers[place]["height"])
-                        and history.has_signed(commit["link"]["group"], commit["link"], digests[place], commit["signature"], id)
-                        for place in range(len(ledgers) if restored[0] else 1))
-        if not good:
+        seals = [(part["block"], part["block"]["header"]) for part in receipt["parts"]]
+        if not is_genuine(history, id, receipt) or any(
+                [block["seal"] for block in history.chains[header["ledger"]][header["height"] - 1:header["height"]]] != [seal] for seal, header in seals):
             yield f"the receipt of {id} proves nothing"
 
 
@@ -482,6 +490,8 @@ def certificates(history):
             yield f"{call['method']} {ask} decides otherwise than the chain"
         elif len(set(committed + void)) < len(certificate["parts"]):
             yield f"{call['method']} {ask} lists an id twice"
+        elif not history.had_rounds:
+            yield from (f"{id} is both void and committed, in a network without rounds" for _, id in section["void"] if id in committed)
         else:  # A bundle that was void in one round can be committed in a later one.
             last_places = {id: place for place, id in enumerate(accepted_ids(section))}
             yield from (f"{id} has a void place after the one that landed" for place, id in section["void"] if id in committed and place == last_places[id])

@@ -80,6 +80,8 @@ async def restore(
     await kill(without(running(network.nodes + network.revoked), spared))
     gone = time.time()
     await asyncio.sleep(ON_ITS_WAY_S)
+    if not cut_in(said):
+        raise SystemExit(f"the story needs a cut after the founding, or all answers would count as given up: {said}")
     times = [cut_in(said) - CLOCK_SLACK_S, time.time()]
     await network.move_to(out, spared)
     await scene.follow_advice()
