@@ -89,5 +89,5 @@ The last step shows no gain, and stays because it is less code. What remains are
 
 ## What is left
 
-- The builder's thread takes about 17 µs a bundle, and its profile is flat: drafting 13%, applying 15%, simulating 7%, decoding 7%, encoding and compressing 9%, acknowledging 4%. No one change within the builder gains more than a twentieth. Encoding by slices instead of by iterators gained nothing (3.2% of the thread before, 3.3% after), and was dropped. Halving the cost needs workers that decode, encode and find keys, which is not built.
+- The builder's thread takes about 17 µs a bundle, and its profile is flat: drafting 13%, applying 15%, simulating 7%, decoding 7%, encoding and compressing 9%, acknowledging 4%. No one change within the builder gains more than a twentieth. Encoding by slices instead of by iterators gained nothing (3.2% of the thread before, 3.3% after), and was dropped. [Rows](the-builders-rows.md) have since moved some of that to workers.
 - Batches, the close and the size controller remain for networks without rounds. They are the files `growing.rs`, `voting.rs`, `offers.rs`, `schedule.rs`, `region.rs` and `size.rs` in `leader/slot/`, and `rounds/` uses none of them.
