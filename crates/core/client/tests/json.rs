@@ -48,7 +48,7 @@ fn an_applied_bundle_names_its_link_where_a_single_names_its_block() {
 #[test]
 fn errors_keep_their_codes_and_come_back_typed() {
     let codes: Vec<_> = ApiError::examples().iter().map(ApiError::code).collect();
-    assert_eq!(codes, (1001..=1014).chain(2001..=2008).chain([-32602]).collect::<Vec<_>>());
+    assert_eq!(codes, (1001..=1015).chain(2001..=2008).chain([-32602]).collect::<Vec<_>>());
     for error in ApiError::examples() {
         let json = to_value(Item::<BundleId>(Err(error.clone()))).unwrap();
         assert_eq!(json["error"]["code"], error.code());

@@ -92,7 +92,7 @@ fn reverts_conservation_and_reads() {
         (Conservation, "1 more of Balance", |s, _| { s.applies(8, vec![pay(Ann, Bob, 61)]); }),
         (Conservation, "3 are sold", |s, _| { s.applies(8, checkout(Ann, 0)); }),
         (Conservation, "2 are sold and 1 paid", |s, _| drop(s.places.remove(1))),
-        (Conservation, "sold already", |s, _| { s.applies(8, checkout(Ann, 7)); }),
+        (Conservation, "sold or reserved already", |s, _| { s.applies(8, checkout(Ann, 7)); }),
         (Reads, "the replay has Count(60)", |s, _| s.see(2200, balance(Ann, 61, 2, true))),
         (Reads, "the replay has Count(90)", |s, _| s.see(2010, balance(Ann, 60, 2, false))),
         (Reads, "had been seen before", |s, _| s.see(1200, balance(Ann, 100, 0, true))),
