@@ -131,7 +131,10 @@ impl Slot {
                 return until_ms;
             }
         }
-        let all_answered = rounds.patience.stop_waiting().is_empty();
+        let late = rounds.patience.stop_waiting();
+        // One that is late for a second read has answered the first, but can be asked nothing more.
+        late.iter().for_each(|&ledger| round.draft.lane(ledger).into_iter().for_each(|it| it.copy.end()));
+        let all_answered = late.is_empty();
         let read_ms = cx.host.uptime_ms() - round.begun_ms;
         // A second check would not count the parts of the first.
         let may_grow =
