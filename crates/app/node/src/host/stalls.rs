@@ -8,7 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-const NAP: Duration = Duration::from_millis(25);
+use rand::Rng;
+
+/// A nap's mean length. A shorter one would miss fewer stalls, but on a virtual machine each waking costs up to 70 µs.
+const NAP: Duration = Duration::from_millis(50);
 /// A thread that wakes less late than this has only waited its turn on a busy machine.
 const LEAST_STALL: Duration = Duration::from_millis(20);
 /// A longer stall counts as this long, since one freeze does not show that there will be another.
@@ -16,7 +19,7 @@ const LONGEST_STALL: Duration = Duration::from_millis(250);
 /// Stalls count for less and less, with this time constant.
 const MEMORY: Duration = Duration::from_secs(5);
 /// The kernel's count is read once in so many naps.
-const NAPS_FOR_A_READING: u64 = 40;
+const NAPS_FOR_A_READING: u64 = 20;
 /// A healthy shared machine loses up to this much, which must not move any leader.
 const USUAL_STOLEN_MS_PER_S: f64 = 100.0;
 
@@ -30,12 +33,13 @@ impl Stalls {
         let watching = move || {
             let (mut ms_per_s, mut woke) = (0.0, Instant::now());
             let mut stolen = Stolen::default();
-            for nap in 0.. {
+            for count in 0.. {
                 let Some(figure) = shared.upgrade() else { return };
-                std::thread::sleep(NAP);
+                let nap = draw_nap(&mut rand::rng());
+                std::thread::sleep(nap);
                 let before = std::mem::replace(&mut woke, Instant::now());
-                ms_per_s = after_nap(ms_per_s, woke - before);
-                if u64::is_multiple_of(nap, NAPS_FOR_A_READING) {
+                ms_per_s = after_nap(ms_per_s, nap, woke - before);
+                if u64::is_multiple_of(count, NAPS_FOR_A_READING) {
                     stolen.read(&std::fs::read_to_string("/proc/stat").unwrap_or_default(), woke);
                 }
                 figure.store(ms_per_s.max(stolen.ms_per_s - USUAL_STOLEN_MS_PER_S) as u64, Relaxed);
@@ -50,10 +54,15 @@ impl Stalls {
     }
 }
 
-fn after_nap(ms_per_s: f64, took: Duration) -> f64 {
-    let late = took.saturating_sub(NAP);
+/// Naps of one length could miss every stall of a regular series.
+fn draw_nap(random: &mut impl Rng) -> Duration {
+    NAP.mul_f64(random.random_range(0.5..1.5))
+}
+
+fn after_nap(ms_per_s: f64, nap: Duration, took: Duration) -> f64 {
+    let late = took.saturating_sub(nap);
     // On average a stall begins halfway through a nap.
-    let stall = if late < LEAST_STALL { Duration::ZERO } else { LONGEST_STALL.min(late + NAP / 2) };
+    let stall = if late < LEAST_STALL { Duration::ZERO } else { LONGEST_STALL.min(late + nap / 2) };
     ms_per_s * (-took.div_duration_f64(MEMORY)).exp() + 1000.0 * stall.div_duration_f64(MEMORY)
 }
 
@@ -83,15 +92,18 @@ impl Stolen {
 
 #[cfg(test)]
 mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
     use super::*;
 
     /// The figure after `for_s`, if the process stops for `stall_ms` at the start of every `period_ms`.
     fn figure(stall_ms: u64, period_ms: u64, for_s: u64) -> f64 {
-        let (mut ms_per_s, mut now_ms) = (0.0, 0);
+        let (mut ms_per_s, mut now_ms, mut random) = (0.0, 0, StdRng::seed_from_u64(1));
         while now_ms < for_s * 1000 {
-            let due_ms = now_ms + NAP.as_millis() as u64;
+            let nap = draw_nap(&mut random);
+            let due_ms = now_ms + nap.as_millis() as u64;
             let woke_ms = due_ms.max(due_ms / period_ms * period_ms + stall_ms);
-            ms_per_s = after_nap(ms_per_s, Duration::from_millis(woke_ms - now_ms));
+            ms_per_s = after_nap(ms_per_s, nap, Duration::from_millis(woke_ms - now_ms));
             now_ms = woke_ms;
         }
         ms_per_s
@@ -99,8 +111,8 @@ mod tests {
 
     #[test]
     fn stalls_that_keep_coming_count_and_short_delays_or_one_freeze_hardly_do() {
-        assert!((100.0..135.0).contains(&figure(120, 1_030, 30)));
-        assert!((280.0..330.0).contains(&figure(50, 163, 30)));
+        assert!((95.0..145.0).contains(&figure(120, 1_030, 30)));
+        assert!((180.0..330.0).contains(&figure(50, 163, 30)));
         assert!(figure(15, 31, 30) < 1.0);
         assert!(figure(3_000, 60_000, 3) <= 50.0);
         assert!(figure(3_000, 60_000, 30) < 1.0);
