@@ -54,6 +54,12 @@ impl Delay {
         self.overloaded_until_ms = self.now_ms + RECOVERY_MS;
     }
 
+    /// Notes that the overload is over, whatever has been refused.
+    pub fn end_overload(&mut self) {
+        (self.overloaded_until_ms, self.earlier) = (0, Tally::default());
+        self.tally = Tally { since_ms: self.now_ms, ..Tally::default() };
+    }
+
     /// Counts one that was taken, or refused for its wait.
     pub fn count(&mut self, is_taken: bool) {
         *(if is_taken { &mut self.tally.taken } else { &mut self.tally.refused }) += 1;

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use sb_group::{Delay, FairQueue, Holding, Rule, Window, WindowSize, forecast_ms};
 use sb_protocol::{Load, NodeId, Refusal, SignedBundle};
 
-use super::surge::Surge;
+use super::{lull::Lull, surge::Surge};
 use crate::sends::SendTag;
 
 /// The leader has as much as it answers in this time, which covers the pause in which it cuts and seals.
@@ -55,6 +55,7 @@ pub(crate) struct Intake {
     window: Window,
     delay: Delay,
     surge: Option<Surge>,
+    lull: Lull,
     takes_singles: bool,
     /// Whether an answer has taken longer than a window should, and none has been prompt with nothing queued since.
     is_behind: bool,
@@ -78,6 +79,7 @@ impl Intake {
             window: Window::default(),
             delay: Delay::default(),
             surge: None,
+            lull: Lull::default(),
             takes_singles,
             is_behind: false,
             served_ms: None,
@@ -90,7 +92,13 @@ impl Intake {
     }
 
     pub(crate) fn advance(&mut self, leader: Option<NodeId>, now_ms: u64) {
-        self.led_ms += leader.and(self.heard_ms).map_or(0, |heard_ms| now_ms - heard_ms);
+        let passed_ms = leader.and(self.heard_ms).map_or(0, |heard_ms| now_ms - heard_ms);
+        self.led_ms += passed_ms;
+        // A builder group can hold seconds of bundles in its window, so there an empty queue shows nothing.
+        if self.takes_singles && self.delay.is_overloaded() && self.lull.advance(passed_ms, self.has_queue())
+        {
+            self.delay.end_overload();
+        }
         self.heard_ms = leader.map(|_| now_ms);
         let new = leader.filter(|&it| self.last_leader.is_none_or(|(last, _)| last != it));
         self.last_leader = new.map(|it| (it, self.led_ms)).or(self.last_leader);
@@ -215,7 +223,11 @@ impl Intake {
 
     /// Counts a leader's answer, which may be a `refusal`. One for lack of space says nothing of this queue.
     pub(crate) fn count(&mut self, refusal: Option<&Refusal>) {
-        self.delay.count(refusal != Some(&Rule::Delay.refusal()));
+        let is_late = refusal == Some(&Rule::Delay.refusal());
+        self.delay.count(!is_late);
+        if is_late {
+            self.lull.note_refusal();
+        }
     }
 
     /// Takes out those that are to be turned back, each with the rule that says so. One with no rule has waited

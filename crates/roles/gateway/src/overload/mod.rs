@@ -1,5 +1,6 @@
 //! Admission control: which bundles go to a leader, in what order, and which are refused.
 
 pub(crate) mod intake;
+mod lull;
 mod surge;
 pub(crate) mod waste;

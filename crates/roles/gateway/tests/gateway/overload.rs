@@ -12,7 +12,7 @@ use sb_protocol::Refusal;
 use crate::stage::*;
 
 const TICK_MS: u64 = 10;
-const SECONDS: u64 = 5;
+const SECONDS: usize = 5;
 
 /// A leader that refuses nothing: its queue is in a socket, or its log, where it does not look.
 struct Leader {
@@ -35,12 +35,19 @@ struct Second {
 
 /// Has each client send at its rate, from a standing start at the beginning of a slot.
 fn play(leader: &Leader, rates_per_s: &[u64]) -> Vec<Vec<Second>> {
+    play_seconds(leader, &[rates_per_s; SECONDS])
+}
+
+/// The same, with the clients' rates in each second.
+fn play_seconds(leader: &Leader, rates_per_s: &[&[u64]]) -> Vec<Vec<Second>> {
     let (mut stage, mut calls, mut queue, mut work) = (Stage::new(), Vec::new(), VecDeque::new(), 0);
-    let mut seconds = vec![vec![Second::default(); SECONDS as usize]; rates_per_s.len()];
+    let mut seconds = vec![vec![Second::default(); rates_per_s.len()]; rates_per_s[0].len()];
     let (mut salts, mut outcomes) = (0.., Vec::new());
     stage.pass(900);
-    for now_ms in (0..SECONDS * 1000 + 3000).step_by(TICK_MS as usize) {
-        for (index, rate) in rates_per_s.iter().enumerate().filter(|_| now_ms < SECONDS * 1000) {
+    for now_ms in (0..rates_per_s.len() as u64 * 1000 + 3000).step_by(TICK_MS as usize) {
+        for (index, rate) in
+            rates_per_s.get(now_ms as usize / 1000).into_iter().copied().flatten().enumerate()
+        {
             stage.origin = client(index as u64, 1);
             let bundles = salts.by_ref().take((rate * TICK_MS / 1000) as usize).map(payment);
             calls.push((index, now_ms, stage.send(bundles, None)));
@@ -154,6 +161,17 @@ fn a_sudden_crowd_that_a_leader_can_serve_is_not_refused() {
             seconds.iter().all(|second| second.refused == 0 && second.longest_wait_ms <= 500),
             "{seconds:?}"
         );
+    }
+}
+
+/// An overload's short deadline is shorter than these pauses.
+#[test]
+fn refusals_end_with_the_overload_though_the_leader_pauses_in_every_second() {
+    for pause_ms in [300, 400, 500] {
+        let leader = Leader { capacity_per_s: 8_000, latency_ms: 20, pause_ms };
+        let rates = Vec::from_iter((0..12).map(|second| if second < 3 { &[20_000][..] } else { &[2_000] }));
+        let refused = Vec::from_iter(play_seconds(&leader, &rates)[0].iter().map(|it| it.refused));
+        assert!(refused[2] > 0 && refused[6..].iter().all(|&it| it == 0), "{pause_ms} ms: {refused:?}");
     }
 }
 
