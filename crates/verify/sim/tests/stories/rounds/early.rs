@@ -142,16 +142,18 @@ fn a_part_that_early_singles_have_held_up_goes_first_after_the_cut() {
 }
 
 #[test]
-fn a_single_leaves_a_low_wallet_to_the_bundles_that_use_it_and_pays_into_it_at_once() {
+fn a_single_leaves_a_low_wallet_to_the_bundles_that_use_it_and_pays_their_payee_at_once() {
     let mut scene = Scene::new(0);
     let first = scene.with_fee(1, cash(1, 2, 40));
     scene.applied_within(first, PROMPT_MS);
     let single = scene.post(1, vec![cash(1, 3, 50)]);
-    scene.runs_early(4, vec![cash(4, 1, 1)]);
+    let top_up = scene.post(5, vec![cash(5, 1, 1)]);
+    scene.runs_early(4, vec![cash(4, 2, 1)]);
     scene.runs_early(2, vec![cash(2, 3, BALANCE)]);
     let second = scene.with_fee(1, cash(1, 2, 40));
     scene.applied_within(second, PROMPT_MS);
-    assert_eq!(scene.outcome_at_the_cut(single), NO_CASH);
+    assert!(matches!(scene.outcome_at_the_cut(top_up), Status::Applied { .. }));
+    assert_eq!(scene.outcome_within(single, PROMPT_MS), NO_CASH);
     scene.audit();
 }
 

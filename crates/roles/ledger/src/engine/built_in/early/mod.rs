@@ -72,8 +72,7 @@ impl RulesEngine {
         };
         let most_bytes = self.state.settled_bytes() + self.state.traces.unsure_bytes() + most_added(&effects);
         let is_kept_out = |(key, effect): &(Key, Effect)| {
-            self.cannot_be_traced(key, effect)
-                || Use::of(effect).is_some_and(|it| self.early.wanted.keeps_out(key, it))
+            self.cannot_be_traced(key, effect) || self.early.wanted.keeps_out(key, Use::of(effect))
         };
         if most_bytes > max_bytes || effects.iter().any(is_kept_out) {
             self.early.wanted.note_single(Use::all(&effects));

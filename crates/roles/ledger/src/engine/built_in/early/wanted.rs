@@ -1,7 +1,6 @@
 //! The keys that parts, or singles that wait for the cut, want to use. A single that would get in their way waits too.
 //!
-//! Nothing here is needed for a valid chain. It only decides who goes first. A credit is in nobody's way, so an account
-//! that is only paid is never wanted.
+//! Nothing here is needed for a valid chain. It only decides who goes first. An account that is only paid is never wanted.
 
 use sb_execution::{Effect, Key, Keys};
 use serde::{Deserialize, Serialize};
@@ -13,26 +12,31 @@ const PART_CUTS: u8 = 8;
 /// Parts that have not had to wait add no keys beyond so many.
 const MAX_KEYS: usize = 32_768;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Use {
     Debit,
     Read,
     Write,
+    /// It is in no part's way. But once it is told, a loser that it would help must wait for the cut, even if a single that
+    /// waits will spend it. So a counter that parts draw low is left to the cut altogether.
+    Credit,
 }
 
 impl Use {
-    pub(super) fn of(effect: &Effect) -> Option<Self> {
+    pub(super) fn of(effect: &Effect) -> Self {
         match *effect {
-            Effect::Add(delta) => (delta < 0).then_some(Self::Debit),
-            Effect::Read => Some(Self::Read),
-            Effect::Write(_) => Some(Self::Write),
+            Effect::Add(..0) => Self::Debit,
+            Effect::Add(_) => Self::Credit,
+            Effect::Read => Self::Read,
+            Effect::Write(_) => Self::Write,
         }
     }
 
+    /// All but the credits, which no single can take from them.
     pub(super) fn all<'a>(
         effects: impl IntoIterator<Item = &'a (Key, Effect)>,
     ) -> impl Iterator<Item = (Key, Self)> {
-        effects.into_iter().filter_map(|(key, effect)| Some((*key, Self::of(effect)?)))
+        effects.into_iter().map(|(key, effect)| (*key, Self::of(effect))).filter(|it| it.1 != Self::Credit)
     }
 
     /// For a transaction that has not run to its end.
@@ -43,19 +47,22 @@ impl Use {
 
 /// For each key and [`Use`], the cuts for which it is still wanted.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Wanted(IndexMap<Key, [u8; 3]>);
+pub(super) struct Wanted(IndexMap<Key, [u8; 4]>);
 
 impl Wanted {
     pub(super) fn keeps_out(&self, key: &Key, usage: Use) -> bool {
-        self.0.get(key).is_some_and(|&[debit, read, write]| match usage {
+        self.0.get(key).is_some_and(|&[debit, read, write, credit]| match usage {
             Use::Debit => debit > 0,
+            Use::Credit => credit > 0,
             Use::Read => write > 0,
             Use::Write => read > 0 || write > 0,
         })
     }
 
     pub(super) fn note_part(&mut self, uses: impl Iterator<Item = (Key, Use)>) {
-        self.note(uses, PART_CUTS, MAX_KEYS);
+        let with_credit =
+            |(key, usage)| [Some((key, usage)), (usage == Use::Debit).then_some((key, Use::Credit))];
+        self.note(uses.flat_map(with_credit).flatten(), PART_CUTS, MAX_KEYS);
     }
 
     pub(super) fn note_held_up(&mut self, uses: impl Iterator<Item = (Key, Use)>) {
@@ -82,7 +89,7 @@ impl Wanted {
     pub(super) fn note_cut(&mut self) {
         self.0.retain(|_, left| {
             *left = left.map(|cuts| cuts.saturating_sub(1));
-            *left != [0; 3]
+            *left != [0; 4]
         });
     }
 }
