@@ -31,8 +31,14 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Decide bundles in rounds](rounds.md) | Bundles' p99 fell from 1,020 ms to about 70. |
 | [A round is a small link, and the end has no votes](a-ledgers-rounds.md) | Reasoned: votes, certificates and receipts keep their forms. |
 | [Calls for an open block wait at the gateway](reads-of-an-open-block.md) | The last release's SDK and its tests pass unchanged. |
+| [A single runs as it is saved](early-singles.md) | It keeps off what bundles need, so busy wallets' bundles wait no longer. |
+| [One way to make a link](one-way-to-make-a-link.md) | 1,440 lines went. Without rounds, the on-sale's p99 rose from 1,070 ms to 1,340. |
+| [Workers make the builder's rows](the-builders-rows.md) | 18.6 µs a bundle became 15.6, against a target of 7. |
+| [Sheets, and a hot ledger's thread again](sheets.md) | 4.72 µs an item became 4.12. |
+| [Fewer commits](sharing-commits.md) | At a light load ledgers take a tenth less CPU, and the builder a fifth. |
+| [Keep the lead off machines that stall](stalling-machines.md) | On rented hosts, one leader's neighbours took every round from 160 ms to 500. |
 | [Spread the stores' writes over the slot](stalls.md) | The on-sale's p99 fell from 305 to 263 ms. |
-| [Links grow by batches, with a fixed close](the-new-slot.md) | From the last admission to the outcomes: 47 ms, against 294. |
+| [Links grew by batches, with a fixed close](the-new-slot.md), until rounds | From the last admission to the outcomes: 47 ms, against 294. |
 | [Ledgers hold batches as they come](the-ledgers-slot.md) | It takes 34 ms of CPU off the path to every outcome. |
 | [Send bundles ahead](staging.md) | Reasoned: over a second of signature checks would not fit a grace of 400 ms. |
 | [A second thread sends for a busy node](the-on-sale.md) | The builder's thread went from 74% to 59% busy. |
@@ -45,7 +51,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [That vector code is opt-in](vector-code-opt-in.md) | Reasoned: it is unaudited, and its yes moves money. |
 | [Two yeses make it the default](two-yeses.md) | A signature costs 0.4 of a recovery, and no forger can steer the code into an error. |
 | [Bundles stay decoded](decoded-bodies.md) | Reasoned: keeping bytes would gain 5 to 8 µs of 348. |
-| [Compress long entries, and write fewer zeros](bytes-on-disk.md) | 11.2 KB a transaction became 5.7. |
+| [Write fewer bytes](bytes-on-disk.md) | The on-sale wrote 11.2 KB a transaction, then 4.7, and now 3.7. Six copies put the floor above 2. |
 | [The core thread does its own socket I/O](transport.md) | Reasoned: one thread is woken for a message, against three. |
 | [State is in memory](storage.md) | An update takes 0.6 µs, against 8 in an on-disk store. |
 | [Old history moves as streams, not as blocks](old-history.md) | The disks grew by 2 TB a day. |
@@ -140,7 +146,11 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [The command is the root package](packages-metrics-and-circles.md) | An installed package would have lost the overflow checks. |
 | [A short manual, with its fine print in the journal](the-manual.md) | The documents had 48,000 words. |
 | [Keys change on a running network](keys-that-change.md) | A change takes about a second, and fails no bundle. |
+| [A ledger leaves](a-ledger-leaves.md) | Reasoned: it is closed first, and goes once its last link has ended. |
+| [Ledgers of other parties](ledgers-of-other-parties.md) | The operator had made and kept every ledger's key. |
 | [A signed sale is the organizer's own step](signed-sales.md) | 2,000 at once took about 300 ms, where signing a price into each sold one a second. |
+| [A cart ends with no clock in the rules](carts.md) | A plain purchase keeps its keys and bytes. |
+| [A feed for the back office](the-feed.md) | The books of 301 accounts matched the ledgers through faults. The index grows by two fifths. |
 | [A gateway says why a transaction was slow](why-was-it-slow.md) | Checkouts took over 2 s while the metrics showed a p99 of 95 ms. |
 
 ## Checking it
@@ -153,10 +163,11 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [A model check on the real state machines](model-check.md) | Up to 7 million states, and eight planted bugs caught. |
 | [Check rounds in the model before the nodes](rounds-in-the-model.md) | Reasoned: outcomes that are told while their blocks are open change the argument for promise 2. |
 | [Judge rounds in the audit and the simulator](rounds-in-the-simulator.md) | Telling the older stories with rounds found that void places starved healthy bundles. |
+| [The stories have rounds](the-stories-have-rounds.md) | Of 88 stories that failed with rounds, none showed a wrong answer. |
 | [A liar in the simulator](lying-group.md) | 42 of 70 seeds failed at first. |
 | [Keep bugs as stories, and not as seeds](stories-and-stalls.md) | 8 of 16 kept seeds passed with their fix reverted. |
 | [Name each loss exactly](seeds-with-archives.md) | 13 of 2,094 fresh seeds then failed. |
-| [Half of the seeds use batches](proving-the-new-slot.md) | Light load never makes a second batch. |
+| [Half of the seeds used batches](proving-the-new-slot.md) | Light load never makes a second batch. |
 | [Run the fixes against each other](medley.md) | One bug in about 1,000 stories. |
 | [Tighten seven checks](tighter-checks.md) | The old audit passed all of 19 planted errors. |
 | [Tighten more of them](kind-checks-made-strict.md) | No false alarm in 1,640 seeds. |
