@@ -24,6 +24,8 @@ pub(crate) struct Node {
     pub(crate) fatal: Option<Fatal>,
     /// What its next process will run.
     pub(crate) build: Build,
+    /// Only then may it have a wrong state. No other may take one from it.
+    pub(crate) has_run_wrong_build: bool,
     pub(crate) skew_ms: i64,
     pub(crate) stalled_ms_per_s: u64,
     pub(crate) slow_disk_ms: u64,
@@ -38,6 +40,7 @@ pub(crate) struct Node {
 pub(crate) struct Process {
     pub(crate) replica: Replica<Tally>,
     build: Build,
+    may_be_wrong: bool,
     pub(crate) started_ms: u64,
     pub(crate) inbox: VecDeque<(NodeId, Bytes)>,
     /// By the time that each is done.
@@ -86,11 +89,12 @@ impl Node {
 }
 
 impl Process {
-    pub(crate) fn new(replica: Replica<Tally>, build: Build, started_ms: u64) -> Self {
+    pub(crate) fn new(replica: Replica<Tally>, build: Build, may_be_wrong: bool, started_ms: u64) -> Self {
         let (inbox, jobs, proposals, barriers, untold, candidate) = Default::default();
         Self {
             replica,
             build,
+            may_be_wrong,
             started_ms,
             inbox,
             jobs,
@@ -183,6 +187,7 @@ impl Process {
                     history.acknowledged_ms.push((proposed_ms, now_ms));
                 }
                 let is_wrong = self.replica.machine().is_some_and(|(tally, _)| tally.is_wrong);
+                assert!(self.may_be_wrong || !is_wrong, "it has taken another's wrong state");
                 match history.applied.get(sequence as usize) {
                     _ if self.build != Build::default() || is_wrong => {}
                     _ if history.is_open => drop(self.candidate.insert(sequence, (command, digest))),

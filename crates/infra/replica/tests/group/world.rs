@@ -15,7 +15,7 @@ use sb_replica::{Operation, OperationError, Replica, ReplicaConfig, ReplicaStatu
 use crate::{
     archives::{self, ARCHIVES, Archives, archive_id},
     node::{EPOCH_MS, History, Node, Process, TestHost},
-    tally::Tally,
+    tally::{Build, Tally},
 };
 
 /// What ails every link.
@@ -169,7 +169,10 @@ impl World {
         if !self.archives.is_empty() {
             replica.set_archives(&archives::set(), &archives::key(), archives::keyring());
         }
-        self.node(number).process = Some(Process::new(replica, build, self.host.now_ms));
+        let now_ms = self.host.now_ms;
+        let node = self.node(number);
+        node.has_run_wrong_build |= build != Build::default();
+        node.process = Some(Process::new(replica, build, node.has_run_wrong_build, now_ms));
         self.carry_out(number);
     }
 
@@ -270,7 +273,9 @@ impl World {
         let is_whole = |world: &Self, number| {
             let machine = world.replica(number).and_then(Replica::machine);
             world.is_good(number)
-                && machine.is_some_and(|(tally, _)| tally.count == world.history.applied.len() as u64)
+                && machine.is_some_and(|(tally, _)| {
+                    !tally.is_wrong && tally.count == world.history.applied.len() as u64
+                })
         };
         let all_whole = |world: &Self| {
             let members = world.leader().map(|leader| world.status(leader).members);

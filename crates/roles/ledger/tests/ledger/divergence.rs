@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use sb_execution::{Access, BadStep, Halt, Key, Keys, Opening, Rulebook, Rules, kinds::Money};
 use sb_group::{Message, Request, Response};
+use sb_ledger::LedgerConfig;
 use sb_protocol::{Genesis, Name, NodeId, Payment, Status, Step, action::kind, format::Format};
 use sb_replica::Standing;
 
@@ -28,8 +29,20 @@ impl Rules for Lenient {
         Ok(())
     }
 
+    fn allows_early_singles(&self) -> bool {
+        true
+    }
+
     fn opening<'a>(&self, genesis: &'a Genesis, ledger: Name) -> Opening<'a> {
         Money::Currency.opening(genesis, ledger)
+    }
+}
+
+fn make_lenient(odd: u16) -> impl Fn(u16, &mut LedgerConfig) {
+    move |number, config| {
+        if number == odd {
+            config.rulebook = Rulebook::standard().with(kind::PAYMENTS, Lenient);
+        }
     }
 }
 
@@ -38,11 +51,7 @@ fn run(
     odd: u16,
     speak: impl FnMut(u64, &[(u16, Message)]) -> Vec<(NodeId, Message)>,
 ) -> (Vec<(u16, Message)>, Standing) {
-    let mut trio = Trio::start(Format::newest().number, |number, config| {
-        if number == odd {
-            config.rulebook = Rulebook::standard().with(kind::PAYMENTS, Lenient);
-        }
-    });
+    let mut trio = Trio::start(Format::newest().number, make_lenient(odd));
     (trio.run(speak, Some), trio.status(odd).replica.standing)
 }
 
@@ -91,6 +100,28 @@ fn a_leader_with_another_rule_never_tells_its_outcome() {
     let is_applied = |status: &Status| matches!(status, Status::Applied { .. });
     assert!(!heard.statuses.iter().any(is_applied), "the overdraft is reported as applied");
     assert!(matches!(heard.statuses.last(), Some(Status::Failed(_))));
+}
+
+/// What a gateway's one call to save a payment of this `amount` is answered, in a network with rounds.
+fn acknowledged(odd: u16, amount: u64, watch: bool) -> Vec<Status> {
+    let bundles = vec![bundle_of(pay(&ALICE, amount)).1];
+    let save = Request::Save { bundles, watch, within_ms: Vec::new(), senders: Vec::new() };
+    let speak =
+        |uptime_ms, _: &[_]| Vec::from_iter((uptime_ms == 3500).then(|| (gateway(), call(1, save.clone()))));
+    let status = |(_, message)| match message {
+        Message::Answer { response, .. } => Some(response.saved()?[0].as_ref().unwrap().1),
+        _ => None,
+    };
+    Trio::start_with_rounds(make_lenient(odd)).run(speak, Some).into_iter().filter_map(status).collect()
+}
+
+/// An acknowledgement has no cross-check of its own entry's outcomes. It waits until a majority has had the same state.
+#[test]
+fn a_leader_with_another_rule_never_acknowledges_a_single_that_it_alone_has_run() {
+    for watch in [true, false] {
+        assert!(matches!(acknowledged(2, 7, watch)[..], [Status::Applied { .. }]));
+        assert_eq!(acknowledged(0, 777, watch), [], "the overdraft is acknowledged");
+    }
 }
 
 /// Who votes on Alice's purchase of so many `seats`, and with how many vetoes, when the leader is the odd one.

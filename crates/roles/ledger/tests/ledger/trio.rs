@@ -6,7 +6,7 @@ use sb_execution::Rulebook;
 use sb_group::{Configuration, Message, Request, SealCheck, ServerStatus, WitnessMessage};
 use sb_host::{Channel, Lane, MemoryDisk, MemoryHost, Process, Sent};
 use sb_ledger::{Ledger, LedgerConfig, StandardPolicy};
-use sb_protocol::{Bundle, BundleId, NodeId, Salt, SignedBundle, Step, wire};
+use sb_protocol::{Bundle, BundleId, Network, NodeId, Salt, SignedBundle, Step, format::Format, wire};
 use sb_replica::ReplicaConfig;
 
 use crate::cast::*;
@@ -24,9 +24,23 @@ fn replica(number: u16) -> NodeId {
 impl Trio {
     /// Founds it in this `format`, with a `change` to the config of the replica with each number.
     pub(crate) fn start(format: u16, change: impl Fn(u16, &mut LedgerConfig)) -> Self {
+        Self::start_on(network(), (format, 0), change)
+    }
+
+    /// The same in the newest format, with one builder group and with rounds, so that singles run as they are saved.
+    pub(crate) fn start_with_rounds(change: impl Fn(u16, &mut LedgerConfig)) -> Self {
         let mut network = network();
+        network.builders.truncate(1);
+        Self::start_on(network, (Format::newest().number, 40), change)
+    }
+
+    fn start_on(
+        mut network: Network,
+        (format, round_ms): (u16, u64),
+        change: impl Fn(u16, &mut LedgerConfig),
+    ) -> Self {
         network.ledgers[0].members = vec![0, 1, 2];
-        let file = Configuration::from(Arc::new(network)).with_format(format);
+        let file = Configuration::from(Arc::new(network)).with_format(format).with_round_ms(round_ms);
         let nodes = [0, 1, 2].map(|number| {
             let mut config = LedgerConfig {
                 replica: ReplicaConfig::tiny(replica(number), vec![0, 1, 2], NETWORK),
