@@ -3,7 +3,7 @@
 ## The problem
 
 Whole runs of `on-sale.toml` gave bundles a p99 of 2,195 to 4,770 ms, against a target of 1,100, though the mean slot was on time.
-**The mean hid it.** A lost slot leaves no sample, and one lost slot is over 1% of the run's bundles. So `bench/slots.py` now prints each slot.
+**The mean hid it.** A lost slot leaves no sample, and one lost slot is over 1% of the run's bundles. So `bench/slots.py`, which went with batches, printed each slot.
 
 Figures are from whole runs on virtual machines of 32 EPYC cores. Each group of runs had a fresh machine. They are single runs unless several are given.
 
