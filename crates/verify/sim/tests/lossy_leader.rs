@@ -256,11 +256,10 @@ fn singles_are_soon_in_time_again_after_a_leader_begins_to_hear_pongs_and_no_ack
 /// The leaders of a ledger and of the builder group each reach the other's group only through their followers,
 /// for so much of each half second.
 fn assert_bundles_land_through_two_relays(delay_ms: u64, cut_ms: u64) {
-    land_through_two_relays(delay_ms, cut_ms, (0, 3000));
-    land_through_two_relays(delay_ms, cut_ms, (Story::ROUND_MS, 6000));
+    [0, Story::ROUND_MS].into_iter().for_each(|round_ms| land_through_two_relays(delay_ms, cut_ms, round_ms));
 }
 
-fn land_through_two_relays(delay_ms: u64, cut_ms: u64, (round_ms, within_ms): (u64, u64)) {
+fn land_through_two_relays(delay_ms: u64, cut_ms: u64, round_ms: u64) {
     let (fees, builders) = (Name::new("payments-1"), Name::new("builder-0"));
     let network = Network { delay_ms, ..Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]) };
     let start = if round_ms == 0 { Story::start_without_rounds } else { Story::start };
@@ -277,7 +276,7 @@ fn land_through_two_relays(delay_ms: u64, cut_ms: u64, (round_ms, within_ms): (u
         let steps = [CASH, fees].map(|it| Step::transfer(it, alice.address(), Address([7; 20]), 1));
         let bundle = story.sign(&alice, 60, steps.into());
         let id = story.send(&bundle).unwrap();
-        story.wait_ms(within_ms);
+        story.wait_ms(3000);
         let status = story.status(id);
         assert!(
             matches!(status, Status::Applied { .. }),
@@ -287,15 +286,8 @@ fn land_through_two_relays(delay_ms: u64, cut_ms: u64, (round_ms, within_ms): (u
 }
 
 #[test]
-fn without_rounds_bundles_land_through_two_relays_at_50_ms_each_way() {
-    land_through_two_relays(50, 500, (0, 3000));
-}
-
-// Known issue: the times of rounds leave no room for relays. Journal: journal/the-stories-have-rounds.md.
-#[test]
-#[should_panic(expected = "with rounds of 40 ms it is still")]
 fn bundles_land_through_two_relays_at_50_ms_each_way() {
-    land_through_two_relays(50, 500, (Story::ROUND_MS, 3000));
+    assert_bundles_land_through_two_relays(50, 500);
 }
 
 /// A cut that comes and goes is worse than one that lasts.

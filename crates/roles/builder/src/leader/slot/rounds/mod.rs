@@ -282,7 +282,7 @@ impl Rounds {
     }
 
     /// How far into the present slot its next round may begin, unless it is to have none.
-    fn next_round_ms(&self, cx: &Context) -> Option<u64> {
+    fn next_round_ms(&self, cx: &Context, ledgers: &Ledgers) -> Option<u64> {
         let (now @ (slot, beat), core) = (Self::beat(cx), cx.core());
         let link = core.unended().filter(|_| !self.is_ending);
         let takes_rounds = match link {
@@ -292,9 +292,11 @@ impl Rounds {
         };
         let since_ms = cx.since_ms(slot);
         let at_ms = if self.begun == now { (beat + 1) * cx.round_ms() } else { since_ms };
+        let relays = self.next.lanes.iter().map(|it| ledgers.relays_to(it.copy.ledger)).max().unwrap_or(0);
         // An offer that comes after the seal is lost work. But if offers take most of a slot, its start is the best try,
         // unless the round's entry would queue behind the last link's end.
-        let (offer_ms, slot_ms) = (self.patience.until_offered_ms(cx, self.next.weight), cx.network.slot_ms);
+        let offer_ms = self.patience.until_offered_ms(cx, self.next.weight, relays);
+        let slot_ms = cx.network.slot_ms;
         let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4 && !self.is_ending;
         (takes_rounds && cx.round_ms() > 0 && is_in_time).then_some(at_ms)
     }
@@ -352,7 +354,7 @@ impl Slot {
     /// Drafts the next round, and begins it or ends the link when that is due. Returns when to look again.
     fn prepare_round(&mut self, world: &mut World, rounds: &mut Rounds, is_between: bool) -> u64 {
         let (now_ms, slot) = (world.cx.host.uptime_ms(), world.cx.slot());
-        let next_ms = rounds.next_round_ms(world.cx);
+        let next_ms = rounds.next_round_ms(world.cx, world.ledgers);
         rounds.due_ms = world.cx.uptime_at(slot, next_ms.unwrap_or(world.cx.network.slot_ms));
         let unended = world.cx.core().unended().filter(|_| is_between && !rounds.is_ending);
         let unended = unended.filter(|_| rounds.begun != (0, 0) || !Bug::NewLeaderForgetsEnd.is_planted());
@@ -380,6 +382,8 @@ impl Slot {
             }
         }
         let is_drafted = self.draft_next(world, rounds, is_due);
+        // What has just been drafted may be for a ledger that is too far for this slot.
+        let is_due = is_due && rounds.next_round_ms(world.cx, world.ledgers).is_some();
         if is_due && (is_drafted || rounds.next.weight >= rounds.cap()) {
             if rounds.rested.take().is_some() {
                 self.begin_review(world, rounds);

@@ -190,9 +190,12 @@ impl Patience {
         read_ms.min(self.commit.steady_ms()) > usual_ms
     }
 
-    /// How long a round of this `weight` is likely to take from its start until the ledgers have its offers.
-    pub(super) fn until_offered_ms(&self, cx: &Context, weight: usize) -> u64 {
+    /// How long a round of this `weight` is likely to take from its start until the ledgers have its offers, if
+    /// they are reached through so many `relays`.
+    pub(super) fn until_offered_ms(&self, cx: &Context, weight: usize, relays: usize) -> u64 {
         let work_ms = self.commit.steady_ms() + (weight / READ_WEIGHT_PER_MS) as u64;
-        FACTOR * work_ms + cx.network.round_timing(cx.round_ms()).to_offer_ms
+        // The read, its answer and the offer each pass every relay.
+        let detour_ms = 3 * relays as u64 * cx.network.delay_ms;
+        FACTOR * work_ms + cx.network.round_timing(cx.round_ms()).to_offer_ms + detour_ms
     }
 }

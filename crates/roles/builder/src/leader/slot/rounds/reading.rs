@@ -57,7 +57,7 @@ impl Slot {
         };
         self.read(world, rounds, &mut round);
         rounds.begun = Rounds::beat(world.cx);
-        let next_ms = rounds.next_round_ms(world.cx).unwrap_or(world.cx.network.slot_ms);
+        let next_ms = rounds.next_round_ms(world.cx, world.ledgers).unwrap_or(world.cx.network.slot_ms);
         (rounds.due_ms, rounds.stage) = (world.cx.uptime_at(slot, next_ms), Stage::Reading(round));
     }
 
