@@ -297,3 +297,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A late pong cost a single 120 ms after a failover](a-late-pong-brought-back-a-checked-mark.md)
 - [A leader that was held up for 140 ms was deposed for a bad link](a-burst-of-pongs-looked-like-loss.md)
 - [A restarted gateway's first calls showed no marks](a-restarted-gateways-first-calls-showed-no-marks.md)
+- [Rounds through relays missed slot after slot](rounds-through-relays.md)

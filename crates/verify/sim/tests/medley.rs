@@ -125,7 +125,7 @@ impl Medley {
                         (Cut::Node(id), _) => [from, to].contains(&id),
                         (Cut::Groups(one, other), _) => (from.group, to.group) == (one, other),
                         (Cut::Certificates(group), Some(Message::Call { request, .. })) => {
-                            to.group == group && matches!(**request, Request::Settle(_))
+                            to.group == group && matches!(**request, Request::Settle(_) | Request::End { .. })
                         }
                         (
                             Cut::Votes(group),

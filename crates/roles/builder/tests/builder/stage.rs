@@ -240,7 +240,12 @@ impl Stage {
         (0..1000 / TICK_MS).find_map(|_| {
             self.machine.now_ms += TICK_MS;
             self.work();
-            let answer = self.machine.sent.iter().map(decode).find_map(|(_, sent)| match sent {
+            // An answer of over 1 KiB comes in pieces, and a long proof is one of those.
+            let whole = |(_, sent)| match sent {
+                Message::Piece(piece) if piece.count == 1 => wire::decode(&piece.bytes).unwrap(),
+                sent => sent,
+            };
+            let answer = self.machine.sent.iter().map(decode).map(whole).find_map(|sent| match sent {
                 Message::Answer { serial, response, .. } if serial == asked => Some(response),
                 _ => None,
             });

@@ -1,6 +1,6 @@
 //! Bundles that cannot land never keep out those that can, however many they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sb_group::Holding;
 use sb_protocol::{Address, Bundle, BundleId, Decision, Refusal, Salt, Step, Wallet, action};
@@ -71,14 +71,19 @@ fn rivals(stage: &mut Stage, sender: u64, count: usize) -> Vec<BundleId> {
 #[test]
 fn bundles_that_wait_for_each_other_do_not_close_their_ledger_to_the_rest() {
     let ([a, _, c], mut stage) = (LEDGERS, Stage::start());
-    assert_eq!(rivals(&mut stage, 0, 5_000).len(), 5_000);
+    let ids = rivals(&mut stage, 0, 5_000);
+    assert_eq!(ids.len(), 5_000);
     for _ in 0..8 {
         stage.wait_ms(1000);
         let id = stage.save([a, c]).unwrap();
         assert!(stage.waits_ms(id) < 1200);
     }
-    // One lands in each round.
-    assert!(stage.pending() > if stage.ledger(a).has_rounds { 4_700 } else { 4_900 });
+    assert!(stage.pending() > 4_000, "the test needs a backlog");
+    let ended = Vec::from_iter(ids.into_iter().filter(|&id| !stage.is_pending(id)));
+    stage.wait_ms(100);
+    let decided = stage.ledger(a).certificates.iter().flat_map(|it| it.ids(Decision::Committed));
+    let landed = BTreeSet::from_iter(decided.copied());
+    assert!(ended.iter().all(|id| landed.contains(id)), "some have failed");
 }
 
 #[test]
@@ -94,9 +99,7 @@ fn a_flood_of_them_fails_from_the_ends_of_its_longest_lines_and_keeps_nobody_out
     stage.wait_ms(1000);
     assert!((30_000..33_000).contains(&stage.pending()), "{} are pending", stage.pending());
     let last = short_line[7];
-    let has_landed =
-        stage.ledger(a).certificates.iter().any(|it| it.parts.contains(&(last, Decision::Committed)));
-    assert!(stage.is_pending(last) || has_landed, "the last of a short line has failed");
+    assert!(stage.is_pending(last) || stage.has_commit_proof(last), "the last of a short line has failed");
 }
 
 /// Known issue 25. Journal: journal/bugs/issue-25-held-by-a-void-part.md.
@@ -152,7 +155,7 @@ fn a_ledger_that_says_all_is_held_cannot_make_bundles_fail_that_wait_on_another(
 
 #[test]
 fn heavy_bundles_get_a_small_share_of_a_link_and_leave_the_rest_to_ordinary_ones() {
-    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_without_rounds());
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start());
     let heavy = |owner, amount| {
         let programme =
             Step { amount, price: 1, accepts: vec![a; 8], ..Step::new(a, action::RUN_PROGRAMME, owner) };

@@ -252,6 +252,7 @@ fn override_with_a_damaged_link_open(is_lost: fn(Option<&Message>) -> bool) -> S
     let purchase = |seat| story.sign(&buyer, 60, buy_seats(buyer.address(), money(seat), seat, 1));
     let purchases: Vec<_> = (3..=303).map(purchase).collect();
     story.wait_until_slot_age(200);
+    story.close_slot();
     story.lose(move |_, from, to, message| {
         to.group == TICKETS && is_certificate(message)
             || [from.group, to.group].contains(&FEES) && is_lost(message)

@@ -183,6 +183,7 @@ fn transfers_to_the_hot_seller_land_within_two_seconds_while_the_builder_is_down
     let mut story = Story::start(0, network(), genesis(200, 1000));
     story.lose(|_, _, _, message| is_vote(message));
     story.wait_until_slot_age(500);
+    story.close_slot();
     let ids = send_checkouts(&mut story, 0..200, CASH);
     story.wait_for("both votes", |story| story.times_reached(Point::AfterVote) == 2);
     story.members(BUILDER).into_iter().for_each(|id| story.kill(id));
@@ -310,6 +311,7 @@ fn no_batch_waits_for_a_slow_check_whose_bundles_still_land_in_that_slot() {
     network.ledgers[2].kind = EVM;
     let mut story = Story::start_with_rounds(0, network, genesis(3, 5), ROUND_MS);
     story.wait_until_slot_age(200);
+    story.close_slot();
     let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, address(2), SHOP, 1));
     let bundles = [checkout(&mut story, 1, FEES), story.sign(&Story::user(2), 60, steps.into())];
     let (ids, offered_ms) = (story.send_all(&bundles), Rc::new(Cell::new(u64::MAX)));
@@ -333,6 +335,7 @@ fn a_checkout_is_chained_on_a_built_in_ledger_after_a_bundle_that_waits_for_a_sl
     for pause_ms in [0, 160] {
         let mut story = Story::start_with_rounds(0, network(), genesis(8, 100), ROUND_MS);
         story.wait_until_slot_age(200);
+        story.close_slot();
         // Each user passes on all that they have and all that they have got, and buys a seat.
         let mut ids = Vec::new();
         for user in 0..7 {

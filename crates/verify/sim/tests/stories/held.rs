@@ -142,6 +142,7 @@ fn a_payroll_that_is_funded_in_the_same_slot_lands() {
     let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, funder.address(), boss, 1_000_000));
     let (funding, payroll) = (story.sign(&funder, 300, steps.into()), payroll(&mut story, PAYROLL));
     story.wait_until_slot_age(50);
+    story.close_slot();
     story.send(&funding).unwrap();
     let ids = send(&mut story, &payroll);
     assert_all_land(&mut story, &ids, 0);
@@ -233,6 +234,7 @@ fn the_audit_believes_a_single_that_is_too_busy() {
     let mut ids = vec![send(&mut story, &giver, buy_seats(giver.address(), CASH, 100, 1))];
     story.wait_ms(2000);
     story.wait_until_slot_age(100);
+    story.close_slot();
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     ids.extend((1..=11).map(|seat| send(&mut story, &buyer, buy_seats(buyer.address(), CASH, seat, 1))));
     let revoke = Step { to: action::ANYONE, ..Step::new(TICKETS, action::REVOKE, issuer.address()) };

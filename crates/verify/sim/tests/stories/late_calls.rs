@@ -62,6 +62,7 @@ fn tell(seed: u64) {
     let mut story = Story::start(seed, network, Story::genesis(5, 10_000));
     let (payer, members, wires) = (Story::user(1), story.members(BUILDER), Rc::<RefCell<Wires>>::default());
     story.wait_until_slot_age(500);
+    story.close_slot();
     let pairs = [[0, 1], [1, 2], [0, 2]].map(|pair| pair.map(|it| LEDGERS[it]));
     let mut ids: Vec<BundleId> = Vec::new();
     for (number, pair) in pairs.iter().enumerate() {

@@ -14,6 +14,7 @@ fn start() -> Story {
     let network = Network { retention_s: Some(RETENTION_MS as u32 / 1000), ..Story::network(&THREE_LEDGERS) };
     let mut story = Story::start(0, network, genesis(2, 100));
     story.wait_until_slot_age(300);
+    story.close_slot();
     story
 }
 
@@ -75,6 +76,7 @@ fn a_bundle_that_expires_in_a_long_outage_is_told_as_expired_for_the_retention()
 fn a_commit_just_before_a_long_outage_is_told_until_a_retention_is_first_set() {
     let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(2, 100));
     story.wait_until_slot_age(300);
+    story.close_slot();
     let id = pay(&mut story, [CASH, FEES]);
     story.wait_until_slot_age(200);
     switch_off(&mut story, &[BUILDER, FEES]);

@@ -312,6 +312,7 @@ fn a_large_lost_link_is_finished() {
     };
     let purchases: Vec<_> = (1..=5000).map(|seat| story.sign(&alice, 60, steps(seat))).collect();
     story.wait_until_slot_age(100);
+    story.close_slot();
     let ids = story.send_all(&purchases);
     story.wait_ms(1500);
     assert_eq!(story.tally(&ids), [("applied", 5000)].into());

@@ -204,6 +204,7 @@ fn a_chained_part_of_a_lost_link_comes_back_before_a_later_part_can_spend_its_cr
         let survivors = sale.leave_behind([BUILDER, CASH]);
         let story = &mut sale.story;
         story.wait_until_slot_age(300);
+        story.close_slot();
         let mut ids = vec![give(story, [1, 5], [CASH, first]), give(story, [5, 6], [CASH, second])];
         for users in [[6, 5], [5, 7]] {
             story.wait_ms(2000);
@@ -236,6 +237,7 @@ fn the_parts_of_a_lost_link_come_back_in_their_old_order() {
         let mut sale = sale_with_one_unit();
         let survivors = sale.leave_behind([BUILDER, CASH]);
         sale.story.wait_until_slot_age(300);
+        sale.story.close_slot();
         let moves = [([5, 6], chain), ([6, 5], chain), ([5, 7], last)];
         sale.ids = moves.map(|(users, other)| give(&mut sale.story, users, [CASH, other])).into();
         sale.story.wait_ms(2000);

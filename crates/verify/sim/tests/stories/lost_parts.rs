@@ -145,6 +145,7 @@ fn a_lost_part_that_the_survivor_had_staged_comes_back_once() {
         let buyer = Story::user(1);
         let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
         sale.story.wait_until_slot_age(300);
+        sale.story.close_slot();
         sale.ids.push(sale.story.send(&purchase).unwrap());
         sale.story.wait_ms(300);
         let [survivor] = sale.leave_behind([CASH]);

@@ -73,6 +73,7 @@ fn a_ledgers_order_says_which_parts_get_the_room_in_its_block() {
     let (patient, urgent): (Vec<_>, _) =
         ((1..=100).map(|seat| purchase(300, seat)).collect(), purchase(10, 101));
     story.wait_until_slot_age(100);
+    story.close_slot();
     story.send_all(&patient);
     let id = story.send(&urgent).unwrap();
     story.wait_ms(12_000);

@@ -49,15 +49,24 @@ fn lose_tickets_for_longer_than_the_retention() -> Sale {
     sale
 }
 
+/// [`TICKETS`] gets no decision on the next link that is decided, whether in a round or with its end.
+fn withhold_the_next_link(story: &mut Story) {
+    let mut first = None;
+    story.lose(move |_, _, to, message| {
+        let slot = match request(message) {
+            Some(Request::Settle(it)) => it.link.slot,
+            Some(Request::End { certificate, .. }) => certificate.link.slot,
+            _ => return false,
+        };
+        to.group == TICKETS && *first.get_or_insert(slot) == slot
+    });
+}
+
 /// The survivor has a purchase open whose link is pruned, and has settled a later one.
 #[test]
 fn a_part_that_the_survivor_has_open_lands_though_its_link_is_pruned() {
     let mut sale = Sale::start(Network { retention_s: Some(40), ..Story::network(&THREE_LEDGERS) });
-    let mut first = None;
-    sale.story.lose(move |_, _, to, message| match request(message) {
-        Some(Request::Settle(it)) if to.group == TICKETS => *first.get_or_insert(it.link) == it.link,
-        _ => false,
-    });
+    withhold_the_next_link(&mut sale.story);
     sale.sell(1);
     sale.story.wait_ms(45_000);
     sale.sell(1);
@@ -112,11 +121,7 @@ fn the_links_of_lost_blocks_are_kept_until_their_parts_are_back_and_no_longer() 
         sale.story.wait_ms(dice.below(8000));
         sale.heal();
 
-        let mut first = None;
-        sale.story.lose(move |_, _, to, message| match request(message) {
-            Some(Request::Settle(it)) if to.group == TICKETS => *first.get_or_insert(it.link) == it.link,
-            _ => false,
-        });
+        withhold_the_next_link(&mut sale.story);
         for _ in 0..3 {
             sale.sell(1);
             sale.story.wait_ms(20_000);

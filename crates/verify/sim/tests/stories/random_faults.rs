@@ -214,6 +214,7 @@ fn replicas_agree_on_which_singles_are_too_busy_wherever_their_state_came_from()
             )
         };
         story.wait_until_slot_age(200);
+        story.close_slot();
         story.lose(|_, _, to, message| to.group == CASH && is_certificate(message));
         let bundles: Vec<_> = (0..2500).map(|_| gift(&mut story, dice, 20, &[CASH, FEES])).collect();
         story.send_all(&bundles);

@@ -80,6 +80,7 @@ impl Run {
     fn decide_a_link_in_part(&mut self, has_gifts: bool) -> [Name; 2] {
         let [late, deaf] = [(); 2].map(|()| self.dice.pick(&self.ledgers));
         self.story.wait_until_slot_age(100);
+        self.story.close_slot();
         self.trade(800, has_gifts);
         self.story.lose(move |_, _, to, message| {
             to.group == late && is_offer(message) || to.group == deaf && is_certificate(message)

@@ -468,6 +468,7 @@ fn a_ledger_that_is_overridden_beside_backups_gets_its_part_of_a_forgotten_link(
     let network = Story::network(&[&THREE_LEDGERS[..], &[(PAYMENTS, 2)]].concat());
     let (spare, mut story) = (Name::new("payments-2"), Story::start(0, network, genesis(5, 100)));
     story.wait_until_slot_age(500);
+    story.close_slot();
     let id = order(&mut story, 1, CASH);
     story.wait_ms(50);
     let (backups, survivor) = (back_up(&story, &[BUILDER]), story.leader(TICKETS));
@@ -505,6 +506,7 @@ fn a_second_override_of_one_backup_splits_nothing() {
     let backup = story.back_up(survivor);
     override_on(&mut story);
     story.wait_until_slot_age(500);
+    story.close_slot();
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
     let id = order(&mut story, 1, CASH);
     story.wait_ms(2000);
@@ -893,6 +895,7 @@ fn a_builder_group_that_was_down_during_a_change_lets_a_void_bundle_expire() {
 fn a_builder_group_that_was_down_during_a_change_asks_again_when_it_is_put_back() {
     let mut story = miss_a_revision();
     story.wait_until_slot_age(500);
+    story.close_slot();
     story.lose(|_, from, to, _| from.group == BUILDER && to.group == FEES);
     let id = order(&mut story, 1, CASH);
     story.wait_ms(100);

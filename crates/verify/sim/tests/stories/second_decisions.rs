@@ -59,6 +59,7 @@ fn override_after(
     let survivor = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
     let purchase = story.sign(&alice, 60, buy_seats(alice.address(), CASH, 1, 1));
     story.wait_until_slot_age(500);
+    story.close_slot();
     let id: BundleId = story.send(&purchase).unwrap();
 
     story.wait_ms(100);

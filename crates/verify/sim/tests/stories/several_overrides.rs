@@ -70,6 +70,7 @@ fn lost_parts_come_back_though_the_builder_group_was_overridden_just_after_a_lin
         let buyer = Story::user(1);
         let purchase = sale.story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 100, 1));
         sale.story.wait_until_slot_age(500);
+        sale.story.close_slot();
         sale.ids.push(sale.story.send(&purchase).unwrap());
         sale.story.wait_ms(700);
         kill_peers(&mut sale.story, survivor);

@@ -339,6 +339,7 @@ fn a_ledger_on_old_disks_calls_no_payment_unknown_to_a_gateway_that_has_missed_a
 /// Sends a payment that has 5 s to live, well before its cut, while only gateway 0 hears its ledger.
 fn until_a_payment_is_saved() -> (Story, BundleId) {
     let (mut story, payer) = (start(), Story::user(1));
+    story.have_singles_wait_for_the_cut();
     switch_off(&mut story, &[BUILDER]);
     story.kill(NodeId::gateway(1));
     story.wait_until_slot_age(300);

@@ -114,6 +114,7 @@ fn bundles_land_on_two_ledgers_that_limit_their_blocks_and_differ_in_their_order
             Story::start_with_policies(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100), policies);
         let sales: Vec<_> = (1..=100).map(|seat| purchase(&mut story, CASH, seat, 60)).collect();
         story.wait_until_slot_age(100);
+        story.close_slot();
         let ids = story.send_all(&sales);
         story.wait_ms(62_000);
         assert_eq!(story.tally(&ids), [("applied", 100)].into(), "{order:?}");
@@ -226,6 +227,7 @@ fn a_chain_outlasts_blocks_that_are_too_small_for_its_lenders() {
         purchases.push(story.sign(stranger, 60, buy_seats(stranger.address(), CASH, seat, 1)));
     }
     story.wait_until_slot_age(200);
+    story.close_slot();
     let (gifts, purchases) = (story.send_all(&gifts), story.send_all(&purchases));
     story.wait_ms(30_000);
     assert_eq!(story.tally(&gifts), [("applied", 25)].into());

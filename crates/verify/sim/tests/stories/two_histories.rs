@@ -141,6 +141,7 @@ fn an_override_on_a_disk_of_the_later_history_splits_no_bundle() {
 fn back_up_an_open_link() -> (Story, Backups, BundleId) {
     let (mut story, _) = start();
     story.wait_until_slot_age(500);
+    story.close_slot();
     story.lose(|_, _, _, message| is_vote(message));
     let buyer = Story::user(2);
     let purchase = story.sign(&buyer, 600, buy_seats(buyer.address(), CASH, 2, 1));
@@ -178,6 +179,7 @@ fn an_override_finishes_a_link_that_was_decided_twice_as_a_ledger_has_settled_it
 /// The backups have the purchase pending. It is then committed, and only `CASH` settles it.
 fn back_up_a_pending_purchase(story: &mut Story, lifetime_s: u32) -> (Backups, BundleId) {
     story.wait_until_slot_age(500);
+    story.close_slot();
     let buyer = Story::user(1);
     let purchase = story.sign(&buyer, lifetime_s, buy_seats(buyer.address(), CASH, 1, 1));
     let id = story.send(&purchase).unwrap();

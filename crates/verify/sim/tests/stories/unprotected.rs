@@ -8,10 +8,11 @@ use sb_client::{
     ApiError,
     api::{Cancel, GetBlock, GetHead, GetPart, GetReceipt, GetStatus, SendBundle, WaitForOutcome},
 };
-use sb_group::{Message, NotedSingle, RecoveryStatus, WitnessMessage};
+use sb_group::{Message, NotedSingle, RecoveryStatus, Request, WitnessMessage};
 use sb_host::MemoryDisk;
 use sb_protocol::{
-    BundleId, Failure, Name, Network, NodeId, PartStatus, Reason, Refusal, SignedBundle, Status, Step,
+    BundleId, Certificate, Decision, Failure, Name, Network, NodeId, PartStatus, Reason, Refusal,
+    SignedBundle, Status, Step,
 };
 use sb_replica::Operation;
 use sb_sim::Story;
@@ -19,7 +20,7 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, CASH_AND_TICKETS, SHOP, TICKETS, buy_seats, genesis,
     machines::{back_up, boot, follower, grow_back, has_stopped, kill, nodes, put_back, switch_off},
-    messages::{is_certificate, is_offer, is_vote},
+    messages::{is_certificate, is_offer, is_vote, request},
 };
 
 const ARCHIVES: Name = Story::ARCHIVES;
@@ -560,24 +561,23 @@ fn no_offer_vote_or_certificate_leaves_a_group_before_its_archives_have_it() {
         let signed = purchase(&mut story, 1);
         let id = story.send(&signed).unwrap();
         let ((group, is_step), mut is_cut_off) = (steps[place], place == 0);
-        let mut last_offered = 0;
+        let (mut last_slot, mut last_round) = (0, 0);
         story.lose(move |_, from, to, message| {
             // In a far network the first round may come too late for its block, and be void before anyone has voted.
-            let is_an_earlier_void = |it: &sb_protocol::Certificate, last_offered| {
-                let commits = it.ids(sb_protocol::Decision::Committed).next().is_some();
-                !(commits || is_cut_off && it.link.number == last_offered)
+            let is_early_void = |it: &Certificate, is_earlier: bool| {
+                delay_ms > 1 && (is_earlier || !is_cut_off) && it.ids(Decision::Committed).next().is_none()
             };
-            match crate::messages::request(message) {
-                Some(sb_group::Request::Round { number, .. }) if !is_cut_off => last_offered = *number,
-                Some(sb_group::Request::Settle(it))
-                    if it.link.is_round() && is_an_earlier_void(it, last_offered) =>
+            match request(message) {
+                Some(Request::Settle(it))
+                    if it.link.is_round() && is_early_void(it, it.link.number < last_round) =>
                 {
                     return false;
                 }
-                Some(sb_group::Request::End { certificate, .. })
-                    if is_an_earlier_void(certificate, last_offered) =>
-                {
+                Some(Request::End { certificate: it, .. }) if is_early_void(it, it.link.slot < last_slot) => {
                     return false;
+                }
+                Some(&Request::Round { number, base, .. }) if !is_cut_off => {
+                    (last_slot, last_round) = (base.slot, number);
                 }
                 _ => {}
             }

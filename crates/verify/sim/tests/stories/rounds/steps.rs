@@ -1,17 +1,20 @@
 //! Faults at each step of a round, and of the end of its link.
 
-use sb_client::api::{GetEvent, GetStatus};
+use std::{cell::Cell, rc::Rc};
+
+use sb_client::api::{GetEvent, GetStatus, SendBundle};
 use sb_group::{Message, Request};
 use sb_host::Point;
-use sb_protocol::{Decision, Name, Network, Status};
+use sb_protocol::{Decision, Name, Network, NodeId, Status};
 use sb_sim::Story;
 
 use super::{PROMPT_MS, Scene};
 use crate::{
-    ARCHIVES, BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS,
+    ARCHIVES, BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, buy_seats,
     chance::tell_each,
+    genesis,
     machines::{back_up, boot, has_stopped, kill, kill_all_but, put_back, recover_in_doubt_within},
-    messages::{is_end, is_offer, is_vote, is_witness_message, request},
+    messages::{is_end, is_offer, is_read, is_vote, is_witness_message, request},
 };
 
 /// What a fault may cost a bundle on healthy ledgers.
@@ -213,4 +216,67 @@ fn a_new_builder_leader_adds_rounds_to_the_link_that_it_finds() {
     scene.story.kill(leader);
     assert_eq!(scene.lands_within(HEALTHY_WITHIN_MS), link);
     scene.audit();
+}
+
+/// Two buyers want each seat.
+#[test]
+fn a_crowd_pays_once_for_each_seat_though_a_leader_dies_in_the_middle_of_its_rounds() {
+    const SEATS: u32 = 7000;
+    tell_each([Point::AfterBatch, Point::AfterHold], |trap| {
+        let network = Story::network(&THREE_LEDGERS);
+        let mut story = Story::start_with_rounds(0, network, genesis(2, SEATS.into()), Story::ROUND_MS);
+        let purchases = Vec::from_iter((0..2 * SEATS).map(|number| {
+            let buyer = Story::user((number / SEATS).into());
+            story.sign(&buyer, 60, buy_seats(buyer.address(), CASH, 1 + number % SEATS, 1))
+        }));
+        story.wait_until_slot_age(100);
+        story.kill_at(trap);
+        let ids = story.send_all(&purchases);
+        story.wait_ms(4000);
+
+        let running = story.nodes().into_iter().filter(|&id| story.replica(id).is_some()).count();
+        assert_eq!(running, 11, "the story needs a death");
+        assert_eq!(story.tally(&ids), [("applied", SEATS as usize), ("seat_taken", SEATS as usize)].into());
+        assert_eq!(story.balance(CASH, SHOP), Ok(SEATS.into()));
+    });
+}
+
+/// Slow commits and a slow first read have the round read again for the second bundle.
+#[test]
+fn a_round_is_not_offered_to_a_ledger_that_has_answered_only_its_first_read() {
+    let mut story =
+        Story::start_with_rounds(0, Story::network(&THREE_LEDGERS), genesis(3, 100), Story::ROUND_MS);
+    let delays = |from_cash_ms| {
+        move |from: NodeId, to: NodeId| match (from.group, to.group) {
+            (BUILDER, BUILDER) => 50,
+            (CASH, BUILDER) => from_cash_ms,
+            _ => 1,
+        }
+    };
+    let pay = |story: &mut Story, user| story.sign_payment(&Story::user(user), 60, &[CASH, FEES]);
+    story.delay_by(delays(1));
+    let [warm_up, first, second] = [0, 1, 2].map(|user| pay(&mut story, user));
+    story.send(&warm_up).unwrap();
+    story.wait_ms(1000);
+    story.wait_until_slot_age(100);
+
+    let reads = Rc::new(Cell::new(0));
+    let count = reads.clone();
+    story.lose(move |_, _, to, message| {
+        to.group == CASH && is_read(message) && count.replace(count.get() + 1) > 0
+    });
+    story.delay_by(delays(80));
+    let calls = [first, second].map(|signed| {
+        let call = story.begin(0, SendBundle { bundle: signed.into() });
+        story.wait_ms(40);
+        call
+    });
+    let ids = calls.map(|call| story.answer::<SendBundle>(call).unwrap());
+    story.wait_until_slot_age(990);
+    assert!(reads.get() > 1, "the story needs a second read");
+    assert_eq!(story.tally(&ids), [("pending", 2)].into());
+
+    story.heal();
+    story.wait_ms(2000);
+    assert_eq!(story.tally(&ids), [("applied", 2)].into());
 }
