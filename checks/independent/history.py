@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict, namedtuple
 from itertools import accumulate
 
-from model import first_state, run_part
+from model import COUNTERS, first_state, run_part
 from wire import is_signed, ledgers_of, links_in
 
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
@@ -21,7 +21,10 @@ def parts_of(block):
 
 
 class Replay:
-    """One ledger's states. Position n is the state after the first n parts of its chain."""
+    """One ledger's states. Position n is the state after the first n parts of its chain.
+
+    With early singles a ledger also shows states that its chain never has. Each is a pair of positions: one among the open
+    block's linked parts, and one in the next block's own section."""
 
     def __init__(self, history, ledger):
         self.history, self.ledger, self.writes, self.reverts = history, ledger, defaultdict(list), []
@@ -46,6 +49,7 @@ class Replay:
             self.positions[header["height"], True] = len(known)
         self.earliest = list(accumulate(earliest, max))
         self.latest = self.ends(history.known_applied)
+        self.cached_ends = history.known_applied, self.latest
 
     def ends(self, known_applied):
         """For each position, when anyone first knew of a later part."""
@@ -83,6 +87,62 @@ class Replay:
         return bisect_left(latest or self.latest, start), bisect_right(self.earliest, end) - 1
 
     def outcomes(self, compute, start, end): return self.states(compute, *self.window(start, end)).values()
+
+    def with_singles(self, height, parts, singles):
+        """How to read the state at the position `parts` of the block at `height`, with the next block's singles up to `singles`."""
+        sealed = self.positions[height, True]
+
+        def read(key):
+            written, value = self.last_write(key, singles)
+            if written <= sealed:
+                return self.read(key, parts)
+            return (self.read(key, parts) or 0) + value - (self.read(key, sealed) or 0) if key[0] in COUNTERS else value
+        return read
+
+    def early_window(self, height, start, end, known):
+        """Like `window`, for each of the two positions, while the block at `height` was open. One is empty if it was not open then."""
+        cut, sealed, next_cut = (self.positions.get(point) for point in ((height, False), (height, True), (height + 1, False)))
+        if next_cut is None or not self.history.had_rounds or self.latest_for(known)[next_cut] < start:
+            return (0, -1), (0, -1)
+
+        def told(first, last): return next((at for at in range(last, first, -1) if known.get(self.ids[at - 1], math.inf) < start), first)
+        sent = next((at for at in range(sealed, next_cut) if self.history.first_sent(self.ids[at]) > end), next_cut)
+        return (told(cut, sealed), min(sealed, self.window(start, end)[1])), (max(sealed + 1, told(sealed, next_cut)), sent)
+
+    def latest_for(self, known):
+        if self.cached_ends[0] is not known:
+            self.cached_ends = known, self.ends(known)
+        return self.cached_ends[1]
+
+    def early_states(self, compute, height, parts, singles):
+        """Like `states`, for each pair of positions in the ranges `parts` and `singles`. `compute` also gets the state without the singles."""
+        results, part = {}, parts[1]
+        while part >= parts[0]:
+            single, back_to = singles[1], 0
+            while single >= singles[0]:
+                keys, read = [], self.with_singles(height, part, single)
+                result = compute(lambda key: keys.append(key) or read(key), lambda key: keys.append(key) or self.read(key, part))
+                by_part, by_single = (max((self.last_write(key, at)[0] for key in keys), default=0) for at in (part, single))
+                results[by_part, by_single if by_single > self.positions[height, True] else 0] = result
+                single, back_to = by_single - 1, max(back_to, by_part)
+            part = back_to - 1
+        return results
+
+    def shown(self, compute, point, start, end, known):
+        """What a read at a `point` with singles can give, by the last part and the last early single that it has read."""
+        parts, singles = self.early_window(point["height"], start, end, known)
+        at_its_point, at_its_time = (self.early_states(lambda read, _: compute(read), point["height"], it, singles) for it in (self.span(point), parts))
+        if not point.get("withParts"):  # A part that was told and is not yet settled may write what is there already.
+            return {writes: result for writes, result in at_its_point.items()
+                    if any((single, later) == (writes[1], result) for (_, single), later in at_its_time.items())}
+        return {writes: result for writes, result in at_its_point.items() if writes in at_its_time}
+
+    def outcomes_beside_singles(self, compute, start, end):
+        """E5: what comes out the same with and without the early singles, of which some had been told by `start`."""
+        told = self.window(start, end)[0]
+        height = self.places[self.ids[told - 1]][0].height - 1 if told else 0
+        both = self.early_states(lambda *reads: set(map(compute, reads)), height, *self.early_window(height, start, end, self.history.known_applied))
+        return [outcomes.pop() for outcomes in both.values() if len(outcomes) == 1]
 
 
 class History:
@@ -154,7 +214,15 @@ class History:
         """Takes out of a group's time the offset of the clocks that it booted on. Offsets are too large to be confused."""
         return next((time - fault["offset_s"] for fault in self.far_off if self.booted_wrong(group, time - fault["offset_s"]) is fault), time)
 
-    def began(self, header): return self.true_time(header["ledger"], header["slot"])
+    def began(self, header):
+        """E6: on clocks that are far ahead, a block with early singles takes the slot of their first expiry, which has yet to come."""
+        ledger, chain = header["ledger"], self.chains.get(header["ledger"], [])
+        if self.far_off and 1 < header["height"] <= len(chain) and header["slot"] > (sealed := self.true_time(ledger, header["sealedAtMs"] / 1000)):
+            before, block = chain[header["height"] - 2:header["height"]]
+            if self.offset_s(ledger, sealed) > 0 and any(single["bundle"]["expiresAt"] == header["slot"] for single in block["own"]) \
+                    and self.true_time(ledger, header["slot"]) == header["slot"]:
+                return self.began(before["seal"]["header"]) + 1
+        return self.true_time(ledger, header["slot"])
 
     def ahead_s(self, group, time): return self.clock_error_s(group, time, 1)
     def behind_s(self, group, time): return self.clock_error_s(group, time, -1)

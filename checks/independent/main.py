@@ -26,6 +26,7 @@ import commands
 import crashes
 import disks
 import divergence
+import early
 import framing
 import fsyncs
 import homes
@@ -66,8 +67,8 @@ TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wall
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
                                               pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters, batches,
-                                              old_history, orders, sites, releases, rounds, keys)}
-PORTS = {name: range(10_000 + 570 * place, 10_560 + 570 * place) for place, name in enumerate(TRIALS)}
+                                              old_history, orders, sites, releases, rounds, keys, early)}
+PORTS = {name: range(10_000 + 550 * place, 10_540 + 550 * place) for place, name in enumerate(TRIALS)}
 
 
 async def watch_machine(samples):

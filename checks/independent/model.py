@@ -5,6 +5,7 @@ CREATING = ("run-programme", "create-event", "create-numbered-event", "create-it
 MISTAKES = ("execute-panics", "keys-panics", "too-many-keys", "undeclared-key")  # The garages in which `careless-parking` errs.
 NOBODY = "0x" + "00" * 20
 ISSUING = ("issue", "grant", "revoke", "set-cap", "name-issuer")
+COUNTERS = ("balance", "unsold", "tickets", "items", "listed", "size")  # The other keys are cells.
 SIZE, CAP, ISSUER, HEIR = ("size",), ("cap",), ("issuer",), ("heir",)
 COUNTER_BYTES, CELL_BYTES, ADDRESS_BYTES, DEFAULT_CAP = 48, 96, 21, 2**30
 

@@ -112,6 +112,22 @@ def linearizable_reads(history):
          {"value": 0, "asOf": {"height": 0, "sealed": True}})
 
 
+def told_singles_bind(history):
+    """A single takes all that a payer has, and is told. A later bundle of that payer's is in the block before it."""
+    replay = history.replays["payments-0"]
+    height, position, payment = next(
+        (height, position, step) for height in range(1, len(history.chains["payments-0"]))
+        if replay.positions[height, True] < replay.positions[height + 1, False]
+        for position in range(replay.positions[height, False], replay.positions[height, True])
+        for step in history.bundles[replay.ids[position]]["bundle"]["steps"] if (step["ledger"], step["action"]) == ("payments-0", "transfer")
+        and replay.read(("balance", step["from"]), replay.positions[height, True]) >= replay.read(("balance", step["from"]), position) - step["amount"] > 0)
+    single = history.chains["payments-0"][height]["own"][0]
+    single["bundle"]["steps"] = [payment | {"to": history.issuer, "amount": replay.read(("balance", payment["from"]), replay.positions[height, True])}]
+    later = history.bundles[replay.ids[position]]["bundle"]
+    later["steps"] = [payment | {"amount": replay.read(("balance", payment["from"]), position)}]
+    hear(history, history.first_sent(replay.ids[position]) - 0.001, "sb_getStatus", {}, {"id": single["id"], "status": 200})
+
+
 def what_was_read_stays(history):
     """Before anyone has heard of a bundle, a read shows it on one ledger, and then another ledger lacks it."""
     replay = history.replays["payments-0"]

@@ -249,8 +249,10 @@ def honest_failure(history):
             case "vetoed": honest = is_banned(history, bundle)
             case "held": honest = was_held(history, bundle, start, end)
             case "too_busy": honest = was_held(history, bundle, start, end) and had_no_time(history, bundle, start, end)
-            case reason: honest = (report["step"], reason) in history.replays[report["ledger"]].outcomes(
-                lambda read: run_part(bundle, report["ledger"], read)[1], start, end)
+            case reason:
+                replay, run = history.replays[report["ledger"]], lambda read: run_part(bundle, report["ledger"], read)[1]
+                honest = (report["step"], reason) in replay.outcomes(run, start, end) or (
+                    len(ledgers_of(bundle)) > 1 and (report["step"], reason) in replay.outcomes_beside_singles(run, start, end))
         if not honest and not any("lies" in fault and fault["group"] == report.get("ledger") and fault["start"] < end and start < fault["end"] for fault in history.faults):
             yield f"{report} was never true from {start} to {end}"
         if history.landed(id):
@@ -258,13 +260,39 @@ def honest_failure(history):
 
 
 def in_real_time_order(history):
-    """What was known to be applied before another bundle was first sent comes before it, on every ledger."""
+    """What was known to be applied before another bundle was first sent comes before it, on every ledger.
+
+    With rounds, a single may come after the linked parts of the block before its own. The next check judges those."""
+    def sent_last(parts, earlier):
+        for id in (part["id"] for part in parts):
+            if history.known_applied.get(id, math.inf) < earlier[0]:
+                yield f"{id} was known to be applied before {earlier[1]} was sent, and comes after it on {ledger}"
+            earlier = max(earlier, (history.first_sent(id), id))
+        return earlier
+
     for ledger, chain in history.chains.items():
-        sent_last = 0, None
-        for id in (part["id"] for block in chain for part in parts_of(block)):
-            if history.known_applied.get(id, math.inf) < sent_last[0]:
-                yield f"{id} was known to be applied before {sent_last[1]} was sent, and comes after it on {ledger}"
-            sent_last = max(sent_last, (history.first_sent(id), id), key=lambda sent: sent[0])
+        by_the_cut = by_the_seal = 0, ""
+        for block in chain:
+            by_the_cut = max(by_the_seal, (yield from sent_last(block["own"], by_the_cut if history.had_rounds else by_the_seal)))
+            by_the_seal = yield from sent_last(parts_of(block)[len(block["own"]):], by_the_cut)
+
+
+def overtakers(history):
+    """Each linked part that was sent after a single of the next block had been told, with its position and that of the last such single."""
+    for ledger, replay in history.replays.items():
+        for height in range(1, len(history.chains[ledger])):
+            for position in range(replay.positions[height, False], replay.positions[height, True]):
+                sent = history.first_sent(replay.ids[position])
+                if replay.positions[height, True] < (told := replay.window(sent, sent)[0]) <= replay.positions[height + 1, False]:
+                    yield replay, height, position, told
+
+
+def told_singles_bind(history):
+    """E2: a part that the chain has before a single that had been told also succeeds after it, and after those before that."""
+    for replay, height, position, told in overtakers(history):
+        id = replay.ids[position]
+        if failure := run_steps(history.bundles[id]["bundle"], replay.ledger, replay.with_singles(height, position, told))[1]:
+            yield f"{id} was sent after {replay.ids[told - 1]} was told, comes before it on {replay.ledger}, and after it would fail: {failure}"
 
 
 def no_reader_sees_half(history):
@@ -306,9 +334,19 @@ def reads(history):
 def writes_that_give(value, replay, compute, positions): return {written for written, result in replay.states(compute, *positions).items() if result == value}
 
 
+def early_writes_that_give(value, replay, compute, call, known):
+    return [writes for writes, result in replay.shown(compute, call["result"]["asOf"], call["start"], call["end"], known).items() if result == value]
+
+
 def linearizable_reads(history):
-    """With parts of an open block, a value must be that of so many first writes of the block, and the same writes must fit its time."""
+    """With parts of an open block, a value must be that of so many first writes of the block, and the same writes must fit its time.
+
+    With singles, so many first writes of the next own section are added."""
     for call, replay, value, compute in reads(history):
+        if call["result"]["asOf"].get("withSingles"):
+            if not early_writes_that_give(value, replay, compute, call, history.known_applied):
+                yield f"no parts and early singles of that time give this: {call}"
+            continue
         at_its_point = writes_that_give(value, replay, compute, replay.span(point := call["result"]["asOf"]))
         at_its_time = writes_that_give(value, replay, compute, replay.window(call["start"], call["end"]))
         if point.get("withParts") and not history.had_rounds:
@@ -323,11 +361,15 @@ def what_was_read_stays(history):
     """A value counts as news of the write that it shows. No later read, of any of that bundle's ledgers, lacks it."""
     known = dict(history.known_applied)
     for call, replay, value, compute in reads(history):
-        if written := min(writes_that_give(value, replay, compute, replay.span(call["result"]["asOf"])), default=0):
+        if call["result"]["asOf"].get("withSingles"):
+            news = map(min, zip(*early_writes_that_give(value, replay, compute, call, history.known_applied)))
+        else:
+            news = [min(writes_that_give(value, replay, compute, replay.span(call["result"]["asOf"])), default=0)]
+        for written in filter(None, news):
             known[replay.ids[written - 1]] = min(call["end"], known.get(replay.ids[written - 1], math.inf))
-    latest = {replay: replay.ends(known) for replay in history.replays.values()}
     for call, replay, value, compute in reads(history):
-        if not writes_that_give(value, replay, compute, replay.window(call["start"], call["end"], latest[replay])):
+        if not (early_writes_that_give(value, replay, compute, call, known) if call["result"]["asOf"].get("withSingles")
+                else writes_that_give(value, replay, compute, replay.window(call["start"], call["end"], replay.latest_for(known)))):
             yield f"an earlier answer showed more: {call}"
     for (id, ledger), answers in history.parts.items():
         yield from (f"a read showed {id}, and then it was absent from {ledger} at {seen.start}"
@@ -593,7 +635,7 @@ def recovers(history):
 
 
 SAFETY = [saved, never_means_never, never_half, no_reverts, forward_only, sovereignty, one_block_a_slot, once, one_home, links_are_numbered_once, money_adds_up,
-          unknown_only_if_missed, honest_failure, in_real_time_order, no_reader_sees_half, linearizable_reads, what_was_read_stays,
+          unknown_only_if_missed, honest_failure, in_real_time_order, told_singles_bind, no_reader_sees_half, linearizable_reads, what_was_read_stays,
           linked_blocks_are_fixed_together, only_what_was_signed, receipts,
           no_receipt_without_success, subscribers_hear, certificates, proofs_are_served, nothing_pruned, blocks_without_gaps, minority_is_silent,
           overload_saves_nothing, steady_time, recovers]

@@ -28,8 +28,9 @@ def simulations_are_true(history):
         if bundle["expiresAt"] < call["start"] + LONG_EXPIRED_S / 2:
             endings.append({(None, "expired")})
         for ledger in (ledger for ledger in ledgers_of(bundle) if ledger in points):
-            replay = history.replays[ledger]
-            endings.append(set(replay.states(lambda read: run_steps(bundle, ledger, read)[1] or None, *replay.span(points[ledger])).values()))
+            replay, point, run = history.replays[ledger], points[ledger], lambda read: run_steps(bundle, ledger, read)[1] or None
+            endings.append(set((replay.shown(run, point, call["start"], call["end"], history.known_applied) if point.get("withSingles")
+                                else replay.states(run, *replay.span(point))).values()))
         if not (any if said else all)((said or None) in ending for ending in endings) or not said and set(points) != set(ledgers_of(bundle)):
             yield f"its ledgers would end with {endings}: {call}"
 
