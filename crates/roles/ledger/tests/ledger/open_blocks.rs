@@ -34,6 +34,24 @@ fn a_singles_place_is_proved_at_once_and_its_header_when_the_slot_ends() {
     assert_eq!(OwnSection::of(&net.block(CASH, open).unwrap().seal.header), place.section);
 }
 
+/// The gateway asks again just as the slot ends. The call then sees the seal, and only after that the cut.
+#[test]
+fn an_early_singles_place_is_proved_at_its_cut_and_no_slot_later() {
+    let mut net = start();
+    net.next_slot();
+    let single = net.sign(&ALICE, pay(&ALICE, 1));
+    assert!(net.save(&single).unwrap().is_final());
+    net.wait_ms(990 - net.ms_into_slot());
+    let answer = net.ask(gateway(), CASH, Request::Place(single.id));
+    assert!(matches!(answer, Response::Later { after_ms: 10 }), "{answer:?}");
+
+    net.freeze_ms(10);
+    match net.ask(gateway(), CASH, Request::Place(single.id)) {
+        Response::Place(place) => assert_eq!(place.verify(&net.network), Ok(single.id)),
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
 fn a_place_and_a_read_of_a_waiting_singles_keys_wait_until_the_own_section_is_fixed() {
     let (mut net, round, [alices, bobs]) = cut_with_round_open();
