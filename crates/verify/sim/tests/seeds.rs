@@ -117,20 +117,25 @@ fn seeds_come_to_rest_while_their_history_store_fails() {
 #[test]
 fn no_fault_of_the_store_keeps_an_outage_a_retention_an_override_or_a_restore_from_ending() {
     let mut first = 620;
-    for fault in ["down", "hung", "emptied", "rotten"] {
-        for beside in [
-            "--long-outage",
-            "--long-outage --format 10",
-            "--long-outage --retention-s 4",
-            "--changes override,override",
-            "--changes override,restore",
-        ] {
-            let options = format!("--keep-bytes 1000 --failing-store {fault} {beside}");
-            println!("{options}");
-            pass(first..first + 3, &focus_of(options.split(' ')));
-            first += 3;
+    thread::scope(|scope| {
+        for fault in ["down", "hung", "emptied", "rotten"] {
+            for beside in [
+                "--long-outage",
+                "--long-outage --format 10",
+                "--long-outage --retention-s 4",
+                "--changes override,override",
+                "--changes override,restore",
+            ] {
+                let options = format!("--keep-bytes 1000 --failing-store {fault} {beside}");
+                // A failure names its thread, and so the options with which to replay it.
+                let named = thread::Builder::new().name(options.clone());
+                named
+                    .spawn_scoped(scope, move || pass(first..first + 3, &focus_of(options.split(' '))))
+                    .unwrap();
+                first += 3;
+            }
         }
-    }
+    });
 }
 
 /// The seeds of each line of `failed-seeds.txt`, and the options with which they were found.

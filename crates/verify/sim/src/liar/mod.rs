@@ -157,7 +157,7 @@ impl Liar {
     pub(crate) fn has_passed_on(&self, signed: &SignedBundle, since_ms: u64) -> bool {
         let sought = wire::encode(signed);
         let mut recent = self.passed_on.iter().rev().take_while(|(at_ms, _)| *at_ms >= since_ms);
-        recent.any(|(_, bytes)| bytes.windows(sought.len()).any(|it| it == sought))
+        recent.any(|(_, bytes)| memchr::memmem::find(bytes, &sought).is_some())
     }
 
     fn note_lie(&mut self, now_ms: u64, letter: &Letter) {
