@@ -56,5 +56,6 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [A sixth review of the checks that changed](sixth-review-of-changed-checks.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
 - [An independent test of early singles](independent-test-of-early-singles.md)
+- [An independent test of sheets, the shorter records and the upgrade](independent-test-of-storage-and-the-upgrade.md)
 - [Figures of rounds](figures-of-rounds.md)
 - [Where the time goes](where-the-time-goes.md)
