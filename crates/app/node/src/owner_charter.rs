@@ -17,6 +17,9 @@ use crate::files::{self, SetupError};
 use crate::tls::{check_authority, digest_of_authority};
 use crate::{Balances, Endpoint, EvmGenesis, NetworkFile};
 
+/// A charter stays in the network file for good, and a file that is too long to publish would end all changes.
+const MAX_CHARTER_BYTES: usize = 32 << 10;
+
 /// An owner's signed word on its ledger. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -102,7 +105,12 @@ impl OwnerCharter {
     /// Refuses it unless its root key has signed it, for the network of `file`.
     pub(crate) fn check(&self, file: &NetworkFile) -> Result<(), String> {
         let Founding { network, root, authority, ledger, .. } = &self.founding;
-        if !root.signed(&self.digest(), &self.signature) {
+        let bytes = serde_json::to_vec(self).expect("its keys are strings").len();
+        if bytes > MAX_CHARTER_BYTES {
+            Err(format!(
+                "the charter of {ledger} has {bytes} bytes, and a charter may have at most {MAX_CHARTER_BYTES}"
+            ))
+        } else if !root.signed(&self.digest(), &self.signature) {
             Err(format!("the charter of {ledger} is not as its root key has signed it"))
         } else if file.first_sealer() != Some(*network) {
             Err(format!("the charter of {ledger} is for another network"))

@@ -278,6 +278,8 @@ async fn an_owner_joins_changes_recovers_consents_and_leaves_and_no_secret_cross
     tokio::time::sleep(Duration::from_secs(3)).await;
     fleet.run("backup safe").await.unwrap();
     park(&fleet, 5).await;
+    // The restore gives this up too.
+    owner.sign("leave").await;
     owner.lose_every_machine().await;
     lose_everything(&mut fleet, 0..3).await;
     fleet.run("restore safe --out restored --accept-data-loss").await.unwrap();
@@ -290,7 +292,7 @@ async fn an_owner_joins_changes_recovers_consents_and_leaves_and_no_secret_cross
     assert_refused(owner.run("restore share").await, "give --accept-data-loss");
     fleet.pay(false).await;
     owner.run("restore share --accept-data-loss").await.unwrap();
-    owner.get_accepted(&fleet, "finish --network network.toml", 6).await;
+    owner.get_accepted(&fleet, "finish --network network.toml", 7).await;
     owner.all_is_well(&fleet).await;
     park(&fleet, 5).await;
     fleet.run("backup safe").await.unwrap();
@@ -420,11 +422,15 @@ async fn neither_party_can_act_for_the_other() {
     refounded.sign(&owner.root_key());
     foreign.founding.network = thief.public();
     foreign.sign(&owner.root_key());
+    let mut swollen = altered.clone();
+    swollen.later_keys.resize(500, thief.public());
+    swollen.sign(&owner.root_key());
     let charters = [
         (altered, "is not as its root key has signed it"),
         (usurped, "is not from the owner of parking-0"),
         (refounded, "changes what parking-0 was founded with"),
         (foreign, "is for another network"),
+        (swollen, "a charter may have at most"),
     ];
     assert_refused(offer(&fleet, &first).await, "is stale");
     for (charter, cause) in charters {

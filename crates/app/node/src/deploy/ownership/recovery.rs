@@ -79,6 +79,8 @@ impl Ownership {
             operator: restored.operator_digest(),
             dropped: Default::default(),
             recovers_on: None,
+            // A ledger with no replica cannot begin to leave.
+            parting: None,
             replicas: BTreeMap::new(),
             ..self.charter.clone()
         };
