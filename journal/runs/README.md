@@ -18,6 +18,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 
 - [An independent check of the promises](independent-check.md)
 - [An independent check of the fixes](independent-check-of-the-fixes.md)
+- [An independent check of leaving, and of ledgers of other parties](independent-check-of-owners.md)
 - [An independent check of archives, recoveries and restores](independent-check-of-archives.md)
 - [An independent check of the new slot](independent-check-of-the-slot.md)
 - [An independent check of EVM ledgers](independent-check-of-evm-ledgers.md)
