@@ -28,7 +28,7 @@ pub(super) struct Buyers {
 }
 
 impl Buyers {
-    /// Returns once the traffic is flowing.
+    /// Returns once the traffic is flowing, and every group has logged a time, so that no backup is cut at the founding.
     pub(super) async fn start(fleet: &Fleet) -> Self {
         let (client, network, told) =
             (fleet.client(), fleet.file().network, Arc::<Mutex<Vec<Told>>>::default());
@@ -52,6 +52,7 @@ impl Buyers {
         });
         let buyers = Self { told, sending };
         buyers.buy().await;
+        super::await_first_times(fleet).await;
         buyers
     }
 
@@ -74,6 +75,7 @@ impl Buyers {
     /// Checks that all that was told before `cut` stands, that no id reads as unknown, that the ledgers show just
     /// what the statuses say, and that the network serves. Returns how many acknowledged ids are in doubt.
     pub(super) async fn check(&self, fleet: &Fleet, cut: SystemTime) -> usize {
+        assert_ne!(cut, SystemTime::UNIX_EPOCH, "a cut at the founding demands nothing");
         let (client, told) = (fleet.client(), self.told.lock().unwrap().clone());
         let statuses = eventually("nothing is pending", async || final_statuses(&client, &told).await).await;
         let (mut payments, mut tickets, mut in_doubt) = (0, 0, 0);

@@ -5,7 +5,7 @@ use std::time::Instant;
 use tokio::time::timeout;
 
 use super::buyers::Buyers;
-use super::{assert_refused, cut_in, files_in, lose_everything, start_restored};
+use super::{assert_refused, await_first_times, cut_in, files_in, lose_everything, start_restored};
 use crate::fleet::Fleet;
 
 const CHECK: &str = "restore safe --out unused";
@@ -85,6 +85,7 @@ async fn backups_that_are_repeated_and_overlap_stay_intact_and_do_not_pile_up() 
 #[tokio::test]
 async fn of_backups_with_one_number_the_latest_is_restored() {
     let fleet = Fleet::found(3).await;
+    await_first_times(&fleet).await;
     // None of these sees another's manifest, as if they had all begun at once.
     let (mut manifests, mut cuts) = (Vec::new(), Vec::new());
     while manifests.is_sorted() {

@@ -47,6 +47,16 @@ pub(crate) fn boot_restored(fleet: &mut Fleet) {
     (0..3).for_each(|host| fleet.start(host, ""));
 }
 
+/// Waits until a backup would be cut after the founding of every group.
+async fn await_first_times(fleet: &Fleet) {
+    let has_time = async || {
+        let said = fleet.run("backup probe").await.ok()?;
+        fs::remove_dir_all(fleet.path("probe")).unwrap();
+        (cut_in(&said) > SystemTime::UNIX_EPOCH).then_some(())
+    };
+    crate::eventually("every group has logged a time", has_time).await;
+}
+
 fn cut_in(said: &str) -> SystemTime {
     let time = said.lines().find_map(|line| line.strip_prefix("cut: ")).unwrap_or_else(|| panic!("{said}"));
     // A group logs its first time up to a second after it is founded.
