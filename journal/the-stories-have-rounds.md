@@ -40,7 +40,9 @@ Two known issues, a ledger that is 600 ms off and one that falls silent, exist o
 No wrong answer, and no lost data.
 
 - **Far networks are slower with rounds.** At 80 ms each way a bundle waited 3,211 ms, which it does not without rounds.
-- **Through two relays at 50 ms each way, a bundle was still pending after 6 s.** Without rounds it lands within 3 s. The cause was not traced, and it is a known issue.
+- **Through two relays at 50 ms each way, a bundle was still pending after 6 s.** Without rounds it lands within 3 s. That has [since been fixed](bugs/rounds-through-relays.md).
 - A leader that runs another rule can foresee a saved single wrongly. That was known, and now has a test.
 - A lead that is due to go home waits 10 s longer under load, because it waits for a moment with no open link.
-- Not explained: after a flood of 135,000 rivals, the builder's test stage got no answer to a call for a receipt within a second. After 45,000 it did.
+- After a flood of 135,000 rivals, the builder's test stage got no answer to a call for a receipt within a second. That was the stage's own fault.
+
+[An independent review](runs/seventh-review-of-changed-checks.md) then tightened several of these scenes, and found others whose fault no longer struck.

@@ -56,6 +56,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [An independent test of 0.4.0's changes to storage, backups and formats](independent-check-of-operating-0.4.0.md)
 - [A fifth review of the checks that changed](fifth-review-of-changed-checks.md)
 - [A sixth review of the checks that changed](sixth-review-of-changed-checks.md)
+- [A seventh review of the checks that changed](seventh-review-of-changed-checks.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
 - [An independent test of early singles](independent-test-of-early-singles.md)
 - [An independent test of sheets, the shorter records and the upgrade](independent-test-of-storage-and-the-upgrade.md)

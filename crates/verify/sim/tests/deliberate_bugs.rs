@@ -1,10 +1,10 @@
 //! Stories for the deliberate bugs that seeds seldom bring out. Each passes the check of the record, and
 //! `scripts/deliberate-bugs` requires that check to name the broken promise once the bug is planted.
 
-use std::sync::Arc;
+use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use sb_execution::kinds::Money;
-use sb_group::{Message, Request, WitnessMessage};
+use sb_group::{Message, Request, Response, WitnessMessage};
 use sb_host::Point;
 use sb_protocol::{
     Address, Hint, Name, Network, NodeId, Status, Step,
@@ -46,6 +46,8 @@ fn release_by_own_file_never_half() {
     let (decided, first) = (story.times_reached(Point::AfterDecide), pay_on(&mut story, [NEW, CASH]));
     let id = auditor.send(&mut story, first);
     story.wait_for("the decision", |story| story.times_reached(Point::AfterDecide) > decided);
+    // The link must have ended, or the bug stops the new leader at once, as it calls a ledger that it does not know.
+    story.wait_ms(1100);
     story.make_leader(late);
     story.heal();
     auditor.ask_status(&mut story, id);
@@ -272,6 +274,31 @@ fn send_a_forgery_among_hinted_bundles(disguise: fn(&mut Hint, &Hint)) {
     let saved = auditor.send_with_forgery(&mut story, honest, forged);
     story.wait_ms(3000);
     saved.into_iter().for_each(|id| auditor.ask_status(&mut story, id));
+    assert_no_breach(auditor, &mut story);
+}
+
+/// A vote is held up until the next link has been opened.
+#[test]
+fn link_open_bundle_once() {
+    let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+    let mut story = Story::start_without_rounds(0, network, Story::genesis(2, 100));
+    let mut auditor = Auditor::default();
+    story.wait_until_slot_age(500);
+    let payment = story.sign_payment(&Story::user(1), 60, &[CASH, FEES]);
+    let id = auditor.send(&mut story, payment);
+    let held_up = Rc::new(RefCell::new(Vec::new()));
+    let votes = held_up.clone();
+    story.lose(move |_, from, to, message| {
+        let is_vote = |it: &&Message| matches!(it, Message::Answer { response: Response::Vote { .. }, .. });
+        let vote = message.filter(is_vote).filter(|_| from.group == FEES);
+        votes.borrow_mut().extend(vote.map(|it| (from, to, it.clone())));
+        vote.is_some()
+    });
+    story.wait_for("the next link", |story| story.times_reached(Point::AfterOpen) == 2);
+    story.heal();
+    held_up.take().iter().for_each(|(from, to, vote)| story.forge(*from, *to, vote));
+    story.wait_ms(3000);
+    auditor.ask_status(&mut story, id);
     assert_no_breach(auditor, &mut story);
 }
 

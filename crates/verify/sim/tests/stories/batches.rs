@@ -4,6 +4,7 @@ use sb_client::api::{GetHead, GetHeader};
 use sb_group::{Message, Request};
 use sb_host::Point;
 use sb_protocol::{BundleId, Name, Network, Status, Step};
+use sb_replica::Standing;
 use sb_sim::{Auditor, Story};
 
 use crate::{
@@ -218,6 +219,7 @@ fn a_replica_that_restarts_from_a_checkpoint_with_held_batches_runs_the_next_bat
 
     market.story.boot(replica);
     market.story.wait_ms(2000);
+    assert_ne!(market.story.replica(replica).unwrap().standing, Standing::Diverged);
     market.story.make_leader(replica);
     market.audit();
 }

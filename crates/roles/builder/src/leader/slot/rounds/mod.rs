@@ -322,8 +322,7 @@ impl Slot {
         let wake_ms = match mem::take(&mut rounds.stage) {
             Stage::Reading(round) => self.await_round_reads(world, rounds, round),
             Stage::Voting(..) if Bug::LinkOpenBundle.is_planted() && rounds.whole.is_due(world.cx) => {
-                rounds.patience.stop_waiting();
-                (rounds.line, rounds.next) = Default::default();
+                (rounds.patience, rounds.line, rounds.next) = Default::default();
                 0
             }
             Stage::Voting(round, mut voting) => {
@@ -463,6 +462,15 @@ impl Slot {
     pub(crate) fn round_answered(&mut self, world: &mut World, ledger: Name, response: Response) {
         if matches!(response, Response::Base { .. } | Response::Checked { .. }) {
             self.note_base(world.cx, ledger);
+        }
+        if Bug::LinkOpenBundle.is_planted()
+            && let Response::Vote { vote, covers } = &response
+            && let Some(link) = world.cx.core().recent(world.cx.core().last_number().saturating_sub(1))
+            && let vote @ Some(_) = link.check_vote(world.cx.network, ledger, vote.clone(), *covers)
+        {
+            let (number, votes) = (link.number, vec![(ledger, vote)]);
+            world.cx.propose(BuilderCommand::Votes { number, votes, tells_first: false });
+            return;
         }
         let rounds = &mut self.rounds;
         let Some(answered) = rounds.patience.answered(world.cx, ledger) else { return };
