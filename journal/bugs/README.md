@@ -118,6 +118,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Killed commands left ports and keys to the wrong owner](what-killed-commands-left.md)
 - [Archives that needed their operator](archives-that-needed-their-operator.md)
 - [Raw transactions that came back, and buyers who were taken for a flood](raw-sends.md)
+- [Waits for a ledger that had left never ended](waits-for-a-ledger-that-has-left.md)
 
 ## In release 0.2.0, and in its fixes
 

@@ -116,6 +116,9 @@ impl Gateway {
     ) -> Result<(), ApiError> {
         let WaitForOutcome { id, timeout_ms } = *wait;
         let home = plans::known_home(&self.config.network, &id)?;
+        if self.config.network.departures.has_left(home) {
+            return Err(ApiError::Pruned);
+        }
         self.check_reach(home)?;
         self.check_share(home, origin, 1)?;
         let deadline_ms = wait_deadline_ms(host.uptime_ms(), timeout_ms);
@@ -253,7 +256,8 @@ impl Gateway {
                 group.watches.keep_watchers(is_there);
             }
             let is_unheard = group.is_unheard(now_ms, network);
-            for (feed, warning) in group.watches.take_warnings(is_unheard, now_ms) {
+            let has_left = network.departures.has_left(name);
+            for (feed, warning) in group.watches.take_warnings(is_unheard, has_left, now_ms) {
                 self.feeds.notify(feed, warning);
             }
             for question in group.watches.next_round(now_ms, host.wall_ms(), 4 * network.delay_ms) {

@@ -37,6 +37,8 @@ const WARN_AFTER_MS: u64 = 2_000;
 enum Hitch {
     NoStatus(NoStatus),
     CannotRead,
+    /// Its ledger has left the network, with its history.
+    Left,
 }
 
 /// Who waits for an outcome.
@@ -322,7 +324,13 @@ impl Watches {
     }
 
     /// What subscribers are now to hear of the ids that cannot be told. While the leader `is_unheard`, that is all.
-    pub(crate) fn take_warnings(&mut self, is_unheard: bool, now_ms: u64) -> Vec<(FeedId, Notice)> {
+    /// So it is for good once the ledger `has_left`.
+    pub(crate) fn take_warnings(
+        &mut self,
+        is_unheard: bool,
+        has_left: bool,
+        now_ms: u64,
+    ) -> Vec<(FeedId, Notice)> {
         let mut warnings = Vec::new();
         let is_unheard = is_unheard || (self.questions_open > 0 && now_ms >= self.round_lost_ms);
         if is_unheard {
@@ -332,10 +340,12 @@ impl Watches {
             return warnings;
         }
         for (&id, watch) in &mut self.by_id {
-            let hitch = watch.hitch.or(is_unheard.then_some(Hitch::CannotRead));
+            let hitch =
+                has_left.then_some(Hitch::Left).or(watch.hitch).or(is_unheard.then_some(Hitch::CannotRead));
             let error = match hitch.filter(|_| watch.warned_of != hitch) {
                 Some(Hitch::NoStatus(why)) => error_of(why),
                 Some(Hitch::CannotRead) => ApiError::Unavailable,
+                Some(Hitch::Left) => ApiError::Pruned,
                 None => continue,
             };
             watch.warned_of = hitch;

@@ -4,7 +4,7 @@ use sb_client::{
 };
 use sb_gateway::FeedId;
 use sb_group::{Request, Response, Trouble};
-use sb_protocol::{BundleId, NodeId, Refusal, Status, WaitingFor};
+use sb_protocol::{BundleId, Departure, NodeId, Refusal, Status, WaitingFor};
 
 use crate::stage::*;
 
@@ -347,4 +347,24 @@ fn an_id_is_unavailable_and_not_in_doubt_until_its_builder_group_has_reported_a_
         }
         assert_eq!(stage.answer(&call).unwrap().map(|it| it.status), told);
     }
+}
+
+#[test]
+fn those_who_wait_for_a_single_of_a_ledger_that_has_left_hear_that_it_is_pruned() {
+    let (mut stage, feed, id) = watching();
+    stage.cut_off(MONEY, &[0, 1, 2]);
+    stage.pass(3000);
+    let mut network = network(1);
+    network.revision += 1;
+    network.departures.0.insert(MONEY, Departure::Left);
+    network.members_mut(MONEY).unwrap().clear();
+    stage.gateway.set_network(network.into());
+    let later_feed = stage.open_feed(6);
+    stage.call(WatchOutcomes { subscription: 6, ids: vec![id] });
+    stage.pass(10_000);
+
+    let wait = stage.call(WaitForOutcome { id, timeout_ms: None });
+    assert_eq!(stage.answer(&wait), Some(Err(ApiError::Pruned)));
+    let heard = [(feed, ApiError::Unavailable), (feed, ApiError::Pruned), (later_feed, ApiError::Pruned)];
+    assert_eq!(stage.untold, heard.map(|(feed, error)| (feed, id, error)));
 }
