@@ -12,4 +12,17 @@ It is rare, since a ledger leaves only once nothing is pending on it.
 
 ## The fix
 
-Waits and subscriptions answer `pruned` for a single whose ledger has left. The simulator's checks are unchanged. The gateway's test is `those_who_wait_for_a_single_of_a_ledger_that_has_left_hear_that_it_is_pruned`.
+Waits and subscriptions answer `pruned` for a single whose ledger has left. The gateway's test is `those_who_wait_for_a_single_of_a_ledger_that_has_left_hear_that_it_is_pruned`.
+
+## A second fault, in the simulator
+
+With that fix the seed called a single of the departed ledger lost. It had been applied, and the restore had taken that answer back. Clients ask for every status again at the end of a run, but by then its ledger was gone.
+
+The check is unchanged, and excuses nothing more. After a restore or a recovery, clients now read the singles of a leaving ledger again before it leaves. Only seeds with both are redrawn.
+
+## Still open
+
+Two of 60 fresh seeds fail with `--changes restore,leave`. In both, the check's copy of a chain seems to end too soon. Neither is mended.
+
+- 553265372: with one ledger left, the last probe is an early single. It is applied in block 74 about 40 ms before the last status is read, and the fetched chain lacks it.
+- 553265395: a client saw block 87 of the leaving ledger about 100 ms before it left, and the fetch never got that far.

@@ -12,7 +12,7 @@ mod sends;
 mod workload;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr},
     sync::Arc,
 };
@@ -93,6 +93,8 @@ pub(crate) struct Clients {
     subscribed: BTreeMap<(u16, BundleId), u64>,
     /// The ledger of each `eth_sendRawTransaction` that has ended, and when it did.
     wallet_sends: Vec<(Name, u64)>,
+    /// For each ledger that is about to leave, the singles whose statuses are still to be read again.
+    unrecalled: BTreeMap<Name, BTreeSet<BundleId>>,
     ages: Ages,
     counter: u64,
     workload: Workload,
@@ -116,6 +118,7 @@ impl Clients {
             agenda: BTreeMap::new(),
             subscribed: BTreeMap::new(),
             wallet_sends: Vec::new(),
+            unrecalled: BTreeMap::new(),
             ages: Ages::default(),
             counter: 0,
             dice: Dice::new(plan.seed, "clients"),

@@ -16,6 +16,7 @@ use crate::{Check, world::World};
 const READS_PER_S: u64 = 30;
 /// The statuses that a longer read has not got are asked for once more, so many at a time.
 const SHORT_READ_IDS: usize = 20;
+const RECALL_GAP_MS: u64 = 100;
 
 impl Clients {
     /// Makes the reads that are due in this millisecond.
@@ -60,6 +61,24 @@ impl Clients {
         for id in self.dice.some_of(landed.map(|(&id, _)| id), 10) {
             self.put_off(world.now_ms, Errand::Send { id, notify: true });
         }
+    }
+
+    /// Reads again the singles of a `ledger` that is about to leave, if outcomes that were told may have been taken
+    /// back. [`Self::recall_everything`] would come too late for them. Returns whether all have been read.
+    pub(crate) fn recall_before_leaving(&mut self, world: &World, ledger: Name) -> bool {
+        if world.given_up.restores_ms.is_empty() && world.given_up.recoveries.is_empty() {
+            return true;
+        }
+        let singles = self.sent.iter().copied().filter(|id| world.network.home(id) == Some(ledger));
+        let unrecalled = self.unrecalled.entry(ledger).or_insert_with(|| singles.collect());
+        if unrecalled.is_empty() {
+            return true;
+        }
+        if world.now_ms.is_multiple_of(RECALL_GAP_MS) {
+            let ids = unrecalled.iter().copied().take(SHORT_READ_IDS).collect();
+            self.ask(world, GetStatuses { ids }.into());
+        }
+        false
     }
 
     fn ask(&mut self, world: &World, request: Request) {
@@ -110,6 +129,11 @@ impl Clients {
         match (request, reply) {
             (_, Reply::GetStatus(report) | Reply::Cancel(report)) => self.told(world, call, report),
             (Request::GetStatuses(GetStatuses { ids }), Reply::GetStatuses(items)) => {
+                for (id, item) in ids.iter().zip(&items) {
+                    if matches!(item.0, Ok(_) | Err(ApiError::InDoubt)) {
+                        self.unrecalled.values_mut().for_each(|ids| _ = ids.remove(id));
+                    }
+                }
                 // A group turns away a long read that its gateway has no allowance left for.
                 let refused = ids.iter().zip(&items).filter(|(_, item)| item.0 == Err(ApiError::Unavailable));
                 let refused =

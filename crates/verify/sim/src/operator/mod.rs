@@ -104,6 +104,8 @@ pub(crate) struct Operator {
     pub(crate) damaged: Option<Name>,
     /// How far the clients have fetched the chain of the ledger that is leaving.
     pub(crate) fetched_height: u64,
+    /// Whether they have the present outcomes of its singles.
+    pub(crate) is_recalled: bool,
     idle: Option<Idle>,
     tasks: VecDeque<Task>,
     overriding: Option<Override>,
@@ -128,6 +130,7 @@ impl Operator {
             tasks,
             damaged: None,
             fetched_height: 0,
+            is_recalled: false,
             idle: None,
             overriding: None,
             backup: Backup::default(),
@@ -185,7 +188,9 @@ impl Operator {
                 world
                     .spent_ledgers
                     .extend(self.idle.map(|_| ledger).filter(|it| !world.spent_ledgers.contains(it)));
-                last.filter(|&last| self.fetched_height >= last).map(|_| world.see_off(ledger)).is_some()
+                last.filter(|&last| self.fetched_height >= last && self.is_recalled)
+                    .map(|_| world.see_off(ledger))
+                    .is_some()
             }
             Task::End(change) => {
                 world.changing.clear();
@@ -316,7 +321,7 @@ impl Operator {
                 tasks = [(); 3].map(|()| Task::StepKey(group)).into_iter().chain(tasks).collect()
             }
             Change::Leave => {
-                (self.fetched_height, self.idle) = (0, None);
+                (self.fetched_height, self.is_recalled, self.idle) = (0, false, None);
                 world.revise(|network| _ = network.departures.0.insert(group, Departure::Closed));
                 tasks.insert(0, Task::SeeOff(group));
             }
