@@ -20,9 +20,7 @@ With that fix the seed called a single of the departed ledger lost. It had been 
 
 The check is unchanged, and excuses nothing more. After a restore or a recovery, clients now read the singles of a leaving ledger again before it leaves. Only seeds with both are redrawn.
 
-## Still open
+## Two more, from fresh seeds with `--changes restore,leave`
 
-Two of 60 fresh seeds fail with `--changes restore,leave`. In both, the check's copy of a chain seems to end too soon. Neither is mended.
-
-- 553265372: with one ledger left, the last probe is an early single. It is applied in block 74 about 40 ms before the last status is read, and the fetched chain lacks it.
-- 553265395: a client saw block 87 of the leaving ledger about 100 ms before it left, and the fetch never got that far.
+- 553265350 and 553265372 said "applied in block N, but in no block". The last probe was an early single, in the block after the last that the check fetched. The check now fetches that block too, and finds the single in it.
+- **Open:** in 553265395 a client saw block 87 of the leaving ledger about 100 ms before it left, and the check's fetch never got that far. The simulated operator waits only until the last block that can hold anything is fetched.
