@@ -62,7 +62,7 @@ def parse() -> argparse.Namespace:
 
 def laid_out(options: argparse.Namespace, folder: Path) -> Trial:
     plan = Plan.load(options.plan)
-    plan.set = ["seed=1", *plan.set, *options.set]
+    plan.set = ["seed=1", "fault=[]", *plan.set, *options.set]
     sites = {name: hosts.split(",") for name, _, hosts in (site.partition("=") for site in options.site)}
     return lay_out(plan, sites, options.drivers, options.rate_factor, options.binary, folder)
 
