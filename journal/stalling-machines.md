@@ -36,7 +36,9 @@ These are single runs of 90 s, each beside other neighbours and with that hour's
 **So the leaders move as they should, and no gain in the p99 is shown.** The neighbours differed more between those runs than the builds did: in the first, no host with busy leaders lost over 13%.
 A move cost no wait that stands out. Eight leaders moved within 3 s at a fifth of the peak, and the p99 of those seconds was 307 and 398 ms, against 226 to 288 around them.
 
-The thread first woke every 25 ms, which cost 0.16 cores for 60 replicas on those machines, or 70 µs a waking. It now sleeps for 50 ms on average. With naps of exactly that length it missed every one of a series of stalls that came each 163 ms, so their lengths are drawn.
+In [the last ten minutes](runs/cloud.md#the-runs), with both, the stalling host led 0.3 groups on average and the robbed one none. Bundles' p99 was 836 ms against 1,935 in the first, on other machines and with the whole day's changes.
+
+The thread first woke every 25 ms, which cost 0.16 cores for 60 replicas on those machines, or 70 µs a waking. It now sleeps for 50 ms on average, and took 0.07 cores for 93 replicas. With naps of exactly that length it missed every one of a series of stalls that came each 163 ms, so their lengths are drawn.
 
 ## What is left
 

@@ -12,6 +12,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [Figures from before links grew by batches](figures-before-batches.md)
 - [What the fixes cost in time](what-the-fixes-cost.md)
 - [A nation's peak, on separate machines](nation.md)
+- [`cloud` on twelve machines](cloud.md), with the tables of its [first](cloud-first-tables.md) and [last](cloud-last-tables.md) ten minutes
 - [Scaling](scaling.md)
 - [On real machines](real-machines.md)
 
