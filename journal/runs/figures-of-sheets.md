@@ -25,3 +25,40 @@ From each pass through the six scenarios, of about 200 s, the host withheld 10.4
 | | after | 177/219, 138/164, 832/904 | 102/125, 82/99, 500/628 | 0, 0, 381 | 23.8, 23.5, 21.8 | 170, 168, 165 |
 
 No bundle was refused. **At the highest rates a transaction costs as much as before.** The gain there is in waiting.
+
+## Whole runs of `8d0fde56`
+
+This machine had no AVX-512 IFMA. `tidewell` and `on-sale` ran whole, under the sampling of `bench/time_spent.py`, and `capacity` for 2 + 10 s.
+From each pass, of 220 to 300 s, the host withheld 12.5, 21.1 and 8.9 core-seconds before, and 10.4, 68.7 and 10.1 after. The second `on-sale` after lost 0.9 cores at its peak, and no other sampled run more than 0.2.
+A time limit that was set too low cut off the rest of the passes: a third rate of `capacity`, and the faults.
+
+| scenario | | bundles' p50/p99/p99.9/longest | singles' p50/p99/longest | cores | µs a transaction | bytes written for each |
+| --- | --- | --- | --- | --- | --- | --- |
+| `tidewell` | before | 45/71/282/320, 46/71/229/268, 46/76/257/307 | 513/1,003/1,108, 512/1,003/1,023, 513/1,003/1,047 | 7.7, 8.1, 8.3 | 964, 1,011, 1,035 | 6,599, 6,530, 6,441 |
+| | after | 46/73/81/415, 47/75/89/627, 46/73/80/255 | 45/70/986, 45/71/929, 45/70/988 | 6.9, 7.2, 7.1 | 865, 906, 886 | 5,109, 5,143, 5,102 |
+| `on-sale` | before | 109/221/290/360, 107/218/280/330, 113/943/1,209/1,289 | 548/1,046/1,152, 546/1,040/1,101, 559/1,069/1,344 | 19.7, 19.6, 19.6 | 312, 310, 313 | 4,756, 4,762, 4,772 |
+| | after | 127/420/562/674, 120/242/294/993, 90/153/179/698 | 58/116/1,015, 57/106/1,019, 50/89/966 | 20.3, 19.4, 19.4 | 318, 304, 304 | 3,623, 3,602, 3,627 |
+| `capacity` at 102,000 tx/s | before | 239/396/451/464, 360/635/702/742, 138/258/302/331 | 577/1,073/1,125, 603/1,101/1,202, 588/1,090/1,179 | 22.6, 23.0, 24.7 | 222, 226, 242 | |
+| | after | 104/163/192/1,034, 174/357/443/1,228, 154/251/307/1,000 | 56/95/1,045, 69/129/1,049, 66/105/1,041 | 24.6, 24.1, 23.5 | 241, 235, 230 | |
+| the same at 136,000 | after | 743/1,169/1,298/1,618, 640/1,169/1,262/1,876, 381/613/766/1,459 | 123/480/1,465, 112/560/1,178, 102/179/1,154 | 26.0, 25.6, 26.0 | 192, 193, 193 | 2,199, 2,332, 2,248 |
+
+At 136,000 tx/s the runs refused 675, 29,376 and 0 singles. No other run refused anything.
+
+**The whole on-sale's bundles show no clear gain.** The worst run is better, two of three medians are worse, and the ranges overlap. The short runs had promised more. The run of 420 is not explained.
+
+## The longest bundles are longer
+
+Since early singles, a rare bundle waits for the cut. The reports give the longest wait of each stream:
+
+| | `tickets` | `shopping` | `packages` |
+| --- | --- | --- | --- |
+| `tidewell`, before | 320, 268, 307 | 320, 266, 302 | 317, 268, 303 |
+| `tidewell`, after | 100, 117, 103 | 99, 116, 104 | **415, 627, 255** |
+| `capacity` at 102,000, before | 464, 712, 325 | 464, 742, 331 | 460, 721, 321 |
+| the same, after | 188, 504, 327 | 223, 467, 328 | **1,034, 1,228, 1,000** |
+
+Only `packages` have a step that lists an item, and the singles of `listings` write the same cells. `hot-ledger` has neither, and shows no such wait.
+By [rule E2](../../docs/internals/protocol.md#early-singles), a part cannot use a cell that an early single has changed in that slot. Rule E4 protects only cells that parts have used lately, so it cannot prevent a first meeting.
+That cause is inferred from the streams and the code. No such bundle was followed step by step.
+
+Fewer than one bundle in a thousand waits so, but bundles do lose something by early singles. `singles_wait_for_cut` on a marketplace should end it, at the price of that ledger's singles. Scenarios cannot set that policy, so this was not measured.
