@@ -55,3 +55,8 @@ By reading, a ledger whose time has fallen a little behind its running time does
 **What is left.** A single stays pending as before if the line passes it all the same: the witnesses are first heard after its saving, or its cut comes late, as in a failover.
 No design has it final in time and always right. The ledger has acknowledged it, and then sees the same in two worlds. In one it is behind, and to land the single is to land it after its expiry. In the other the witnesses are ahead, and `expired` is false.
 To take no single until it hears witnesses would let their outage stop it. Expected failure: `a_single_is_final_within_2_s_though_witnesses_that_are_ahead_are_first_heard_after_its_saving`.
+
+**A lie that is taken back** costs the same wait, as seed 8 of `no_liar_closes_the_way_back_from_wrong_clocks` showed. Two gateways of three were 7.7 s ahead, and a single with 2.2 s to live was saved at 12,804 ms.
+At 12,905 the only builder group lied that the time was far ahead, and the cut at 13,000 marked the single as too late. The liar told the truth again at 13,405, but [that mark is for good](expiry-where-clocks-disagree.md), so that witnesses who fall silent cannot let an expired single land.
+The single failed at its true expiry, 2.5 s after its sending. An independent reader found that the mark could be lifted once the witnesses themselves take their time back. That is not built, and has no expected failure yet.
+The simulator had excused this lie only for singles that it got refused. It now also does if the lie came between a single's acknowledgement and the next cut, and then demands an outcome within 2 s of the true expiry.

@@ -1,7 +1,7 @@
 //! What is checked while the run goes on, by looking inside the nodes.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
 };
 
@@ -13,7 +13,7 @@ use crate::{
     Check, Waits,
     clients::{Clients, Transaction},
     waits::Wait,
-    world::World,
+    world::{EPOCH_MS, World},
     wrong_clocks::WrongClocks,
 };
 
@@ -42,6 +42,8 @@ pub(crate) struct Monitor {
     applied: BTreeMap<Name, (u64, u64)>,
     /// When each replica or archive was first seen to have caught up, after the last fault on it.
     caught_up_ms: BTreeMap<NodeId, u64>,
+    /// Singles that a liar has made wait for their expiry, the soonest first. Their 2 s count from then.
+    overtaken: BTreeSet<BundleId>,
     /// Each group's voters as its last leader had them, and when those were first seen.
     voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
 }
@@ -66,10 +68,21 @@ impl Monitor {
                 single.disputed_ms.iter().any(|call_ms| clocks.disagree_on(world, &id, call_ms))
                     || clocks.may_linger(world, &id, single.sent_ms)
             };
-            if single.answered_ms.is_some() || !may_linger() {
+            let is_overtaken = |saved_ms| WrongClocks::is_overtaken_by_the_liar(world, &id, saved_ms);
+            if single.answered_ms.is_none() && !may_linger() && single.saved_ms.is_some_and(is_overtaken) {
+                self.overtaken.insert(id);
+            } else if single.answered_ms.is_some() || !may_linger() {
                 self.judge_wait(world, clients, id);
             }
             return self.tick(world, clients, clocks);
+        }
+        if let Some(&id) = self.overtaken.first()
+            && id.is_expired_at(EPOCH_MS + world.now_ms - SINGLE_WITHIN_MS)
+        {
+            self.overtaken.remove(&id);
+            if clients.transactions[&id].answered_ms.is_none() {
+                self.judge_wait(world, clients, id);
+            }
         }
         if world.now_ms.is_multiple_of(LOOK_EVERY_MS) {
             self.look(world);

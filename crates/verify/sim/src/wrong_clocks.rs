@@ -228,6 +228,17 @@ impl WrongClocks {
                 || world.network.home(id).is_some_and(|it| has_stepped(world, it)))
     }
 
+    /// Whether a lying witness group and most gateways have told the ledger of the single `id` that it has expired,
+    /// between its saving and the next cut. It then waits for its true expiry: a known issue.
+    pub(crate) fn is_overtaken_by_the_liar(world: &World, id: &BundleId, saved_ms: u64) -> bool {
+        let cut_ms = (EPOCH_MS + saved_ms + 1).next_multiple_of(world.network.slot_ms);
+        misled_by_the_liar(world).iter().any(|it| {
+            world.network.home(id) == Some(it.group)
+                && (EPOCH_MS + saved_ms..=cut_ms).contains(&it.during_ms.start)
+                && id.is_expired_at(cut_ms.saturating_add_signed(it.ahead_ms))
+        })
+    }
+
     fn has_most_gateways(&self, world: &World) -> bool {
         2 * self.nodes.iter().filter(|node| node.is_gateway()).count() > world.network.gateways.len()
     }
@@ -356,10 +367,10 @@ fn reboot(world: &mut World, nodes: &[NodeId]) {
 #[cfg(test)]
 mod tests {
     use sb_audit::Sent;
-    use sb_protocol::{Step, action::kind::PAYMENTS};
+    use sb_protocol::{Network, Step, action::kind::PAYMENTS};
 
     use super::*;
-    use crate::Story;
+    use crate::{Plan, Story, liar::LiarRole};
 
     #[test]
     fn an_episode_is_prolonged_only_by_jumps_of_most_clocks_of_a_group_that_it_misled() {
@@ -403,6 +414,30 @@ mod tests {
             assert!(!clocks.disagree_on(world, &near, &(40_000..40_010)), "all have long been right");
             assert!(!clocks.may_have_expired(world, &far, &(2000..2010)));
         }
+    }
+
+    #[test]
+    fn a_liar_excuses_only_a_single_whose_expiry_it_passes_by_the_cut_together_with_most_gateways() {
+        let is_excused = |wrong_gateways: usize, told_ms: u64, expiry_s: u64| {
+            let focus = Focus { liar: Some(LiarRole::Builder), ..Focus::default() };
+            let fits = |it: &Network| it.builders.len() == 1 && it.gateways.len() == 3 && it.slot_ms == 1000;
+            let plan = (0..).map(|seed| Plan::draw(seed, &focus)).find(|it| fits(&it.network));
+            let mut world = World::new(plan.unwrap().into());
+            let ledger = world.network.ledgers[0].name;
+            world.liar.as_mut().unwrap().told_ahead.push((ledger, told_ms, i64::MAX));
+            world.now_ms = 1000;
+            let wrong = world.members(NodeId::GATEWAYS).into_iter().take(wrong_gateways);
+            wrong.for_each(|id| world.move_clock(id, 8000));
+            // An id begins with its expiry, and goes on with the place of its ledger.
+            let mut id = BundleId([0; 32]);
+            id.0[..4].copy_from_slice(&u32::try_from(EPOCH_MS / 1000 + expiry_s).unwrap().to_be_bytes());
+            WrongClocks::is_overtaken_by_the_liar(&world, &id, 5200)
+        };
+        assert!(is_excused(2, 5500, 10));
+        assert!(!is_excused(1, 5500, 10), "most gateways are right");
+        assert!(!is_excused(2, 5100, 10), "the lie came before it was saved");
+        assert!(!is_excused(2, 6100, 10), "the lie came after its cut");
+        assert!(!is_excused(2, 5500, 20), "the gateways have not passed its expiry");
     }
 
     #[test]

@@ -28,6 +28,8 @@ pub(crate) struct Transaction {
     /// The gateway of its first attempt, unless none was running.
     pub(crate) gateway: Option<u16>,
     pub(crate) hindrance: Hindrance,
+    /// When it was first acknowledged.
+    pub(crate) saved_ms: Option<u64>,
     pub(crate) outcome: Option<Status>,
     /// When it was last sent, or acknowledged as pending.
     pub(super) attempted_ms: u64,
@@ -133,6 +135,7 @@ impl Clients {
                 sent_ms,
                 gateway: None,
                 hindrance: Hindrance::default(),
+                saved_ms: None,
                 outcome: None,
                 attempted_ms: sent_ms,
                 answered_ms: None,
@@ -186,6 +189,7 @@ impl Clients {
         }
         let answer = match given {
             Ok(given) => {
+                self.transaction(id).saved_ms.get_or_insert(world.now_ms);
                 if self.transactions[&id].outcome.is_none() {
                     // It may have been on its way at a cut, and so have room in the block after.
                     self.transaction(id).attempted_ms = world.now_ms;
