@@ -2,7 +2,7 @@
 
 These compare `67504911`, which had rounds, with builds that add early singles, sheets, the builder's rows, shorter records and shared commits.
 Each comparison ran on a fresh virtual machine of 32 EPYC cores, which ran nothing else. Both were release builds with `CARGO_PROFILE_RELEASE_LTO=false`, each with its own driver and scenario files.
-They ran alternately, after one `capacity` of the old build that only touched the machine's memory. No audit objected. Waits are in ms, and figures are in the order of the runs.
+They ran alternately, except with faults, after one `capacity` that only touched the machine's memory. No audit objected. Waits are in ms, and figures are in the order of the runs.
 
 ## Short runs of `aef946f1`
 
@@ -45,6 +45,19 @@ A time limit that was set too low cut off the rest of the passes: a third rate o
 At 136,000 tx/s the runs refused 675, 29,376 and 0 singles. No other run refused anything.
 
 **The whole on-sale's bundles show no clear gain.** The worst run is better, two of three medians are worse, and the ranges overlap. The short runs had promised more. The run of 420 is not explained.
+
+## Faults, on `9b7b889c`
+
+Both scenarios ran whole and side by side on one machine, with no old build between them. The host withheld 47.1, 14.6 and 19.8 core-seconds from the passes. All met their files' bounds.
+
+| | healthy bundles' p99/longest | healthy singles' p99/longest | cores |
+| --- | --- | --- | --- |
+| `slow-ledger` | 107/844, 102/290, 97/623 | 68/1,006, 69/982, 69/1,008 | 8.2, 8.2, 8.1 |
+| `builder-crash` | 104/480, 103/381, 101/847 | 68/983, 69/994, 69/977 | 8.4, 8.5, 8.2 |
+
+[Before early singles](figures-of-rounds.md#faults-on-9fe2700b), none took over 522, in other conditions. The longest here may have met early singles, but their streams were not kept.
+
+Each pass ended with `capacity` at 85,000 tx/s for 2 + 8 s. The first two reached a limit of 170 s before it had reported, and the third took 155 s. It gave 168/769 for bundles and 95/1,047 for singles, on 23.6 cores, and refused nothing.
 
 ## The longest bundles are longer
 

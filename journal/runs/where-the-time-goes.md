@@ -89,6 +89,6 @@ Singles no longer wait for the cut, disks take a fifth less, and the builder's t
 
 - **Of 200,000 tx/s: the cost of a transaction.** It is 193 µs at 136,000 tx/s, so 200,000 would take 39 cores. The ledgers' threads that check signatures take ten of the 26 in use, and their core threads seven. No core thread is half busy.
 - **Of short waits at high rates: the queue for cores.** At the on-sale about 20 threads wait for a core while eight cores are idle on average, and at 136,000 tx/s over 50 wait while five are idle.
-  A round's steps then take 3 to 20 times as long as in `tidewell`, or more. The likely cause is that all groups work on one beat, with rounds queued behind signatures. That is not proven, and these nodes share one machine.
+  A round takes 13 ms in `tidewell`, about 50 at the on-sale, and up to 320 at that rate. The likely cause is that all groups work on one beat, with rounds queued behind signatures. That is not proven, and these nodes share one machine.
 - **Of 5.5 cores in `tidewell`: the ledgers' turns.** Their core threads take four of the seven cores, and only two more for ten times the load. So most of it is the fixed cost of 25 rounds a second on 36 replicas.
 - **Of a single's 3 ms: the beat.** Saving takes 35 of its 45 ms, since singles [share a round's write](../sharing-commits.md).
