@@ -13,6 +13,8 @@ Each was written before its machines were borrowed.
 5. **The same.** What is the wait once the city is lost and every commit needs all three replicas that are left? The run that was to show it found an unfilled archive instead.
 6. **The same.** The slot after the loss was late, on a host with three new builder leaders. Is it on time if each builder replica has a host to itself?
 7. **The same, and the 14 small machines beside them for a while.** The released build: the full rate twice, the highest rate that meets the bounds twice, and question 1 again, since the storage code has changed.
+8. **48 machines of 8 cores, five drivers and one for the audit.** Release 0.4.0 decides bundles in rounds, but only with one builder group. Up to what rate does one group meet the bounds, when the leaders' city falls silent?
+   What do several groups reach at the full rate, and which thread is the limit in each case? The 500 replicas do not fit on one machine.
 
 ## The machines
 
