@@ -10,6 +10,7 @@ from wire import is_signed, ledgers_of, links_in
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
 SLEW = 0.05  # Rule 8: how far from real time a clock may run while it follows its wall clock.
 LONGEST_LIFETIME_S = 600  # A restored network cannot know which lifetime it had.
+LATE_CUT_S = 1
 EARLY_EXPIRY_S = 10  # How much of its life a pending bundle may lose to clocks that are far ahead.
 Seen = namedtuple("Seen", "start end value")
 Place = namedtuple("Place", "height link")  # The link is its group, number and slot, or None in the own section.
@@ -38,7 +39,7 @@ class Replay:
             links = {group: (group, link["number"], link["slot"]) for group, link in links_in(header).items()}
             for part, link in [(part, None) for part in block["own"]] + [
                     (part, links.get(section["group"], ())) for section in block["linked"] for part in section["committed"]]:
-                writes, failure = self.run(part["bundle"], len(known))
+                writes, failure = self.run(part["bundle"], len(known), header["slot"])
                 self.reverts += [f"{part['id']} on {ledger}: {failure}"] if failure else []
                 self.places[part["id"]].append(Place(header["height"], link))
                 earliest.append(max(history.first_sent(part["id"]), began - CLOCK_SLACK_S - history.ahead_s(ledger, began)))
@@ -61,8 +62,8 @@ class Replay:
 
     def read(self, key, position): return self.last_write(key, position)[1]
 
-    def run(self, bundle, position):
-        return run_part(bundle, self.ledger, lambda key: self.read(key, position))
+    def run(self, bundle, position, slot=math.inf):
+        return run_part(bundle, self.ledger, lambda key: self.read(key, position), slot)
 
     def states(self, compute, first, last):
         """`compute(read)` at each position from `first` to `last`, by the position of the last write that it has read."""
@@ -295,6 +296,10 @@ class History:
         expiry, restores = self.bundles[id]["bundle"]["expiresAt"], [fault for fault in self.doubts if fault.get("restored")]
         return any(fault["doubted"][0] - unsure_s(fault) < expiry < fault["end"] + lifetime_s(fault) + EARLY_EXPIRY_S
                    for fault in self.doubts if fault["group"] == self.home(id) or self.home(id) not in self.keys)
+
+    def slots_between(self, ledger, start, end):
+        """The first and last slot by which a ledger can have ended carts between two times. A slot's cut may come a little late."""
+        return math.floor(start - LATE_CUT_S - self.behind_s(ledger, start)), end + CLOCK_SLACK_S + self.ahead_s(ledger, end)
 
     def first_sent(self, id): return min((send.start for send in self.sends[id]), default=0)
     def acknowledged(self, id): return min((send.end for send in self.sends[id] if not send.code), default=math.inf)

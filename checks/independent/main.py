@@ -20,6 +20,7 @@ import answers
 import archives
 import backups
 import batches
+import carts
 import changes
 import clocks
 import commands
@@ -67,7 +68,7 @@ TRIALS = {trial.__name__: trial for trial in (storm, limits, disks, clocks, wall
                                               overrides, backups, replacements, homes, fsyncs, outages, answers,
                                               strangers, commands, divergence, rush, mixes, liars, panics, framing, losses,
                                               pileups, aftershocks, wipeouts, archives, unprotected, restores, upgrade, retention, waiters, batches,
-                                              old_history, orders, sites, releases, rounds, keys, early)}
+                                              old_history, orders, sites, releases, rounds, keys, early, carts)}
 PORTS = {name: range(10_000 + 550 * place, 10_540 + 550 * place) for place, name in enumerate(TRIALS)}
 
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 from functools import partial
 
 from history import CLOCK_SLACK_S, History, Place, Send, parts_of
-from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, run_part, run_steps
+from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, owner_of, refund_price, run_part, run_steps, shown
 from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, ledgers_of, links_in, root,
                   root_by_proof)
 
@@ -230,6 +230,12 @@ def had_no_time(history, bundle, start, end):
     return len(parts) > TRIED_PARTS or at_once * 2 ** len(parts) * len(parts) * 4 * weight >= TRIAL_STEPS
 
 
+def fails_so(history, bundle, report, start, end, slot):
+    replay, run = history.replays[report["ledger"]], lambda read: run_part(bundle, report["ledger"], read, slot)[1]
+    return (failure := (report["step"], report["reason"])) in replay.outcomes(run, start, end) or (
+        len(ledgers_of(bundle)) > 1 and failure in replay.outcomes_beside_singles(run, start, end))
+
+
 def honest_failure(history):
     cancelled = defaultdict(list)
     for call in history.calls:
@@ -250,9 +256,7 @@ def honest_failure(history):
             case "held": honest = was_held(history, bundle, start, end)
             case "too_busy": honest = was_held(history, bundle, start, end) and had_no_time(history, bundle, start, end)
             case reason:
-                replay, run = history.replays[report["ledger"]], lambda read: run_part(bundle, report["ledger"], read)[1]
-                honest = (report["step"], reason) in replay.outcomes(run, start, end) or (
-                    len(ledgers_of(bundle)) > 1 and (report["step"], reason) in replay.outcomes_beside_singles(run, start, end))
+                honest = any(fails_so(history, bundle, report, start, end, slot) for slot in history.slots_between(report["ledger"], start, end))
         if not honest and not any("lies" in fault and fault["group"] == report.get("ledger") and fault["start"] < end and start < fault["end"] for fault in history.faults):
             yield f"{report} was never true from {start} to {end}"
         if history.landed(id):
@@ -318,9 +322,18 @@ def as_sale(event):
 READS = {"sb_getBalance": lambda read, ask: read(("balance", ask["account"])) or 0,
          "sb_getTickets": lambda read, ask: read(("tickets", ask["event"], ask["account"])) or 0,
          "sb_getItems": lambda read, ask: read(("items", ask["item"], ask["account"])) or 0,
-         "sb_getSeatOwner": lambda read, ask: read(("seat", ask["event"], ask["seat"])),
+         "sb_getSeatOwner": lambda read, ask: owner_of(read(("seat", ask["event"], ask["seat"]))),
          "sb_mayCreate": lambda read, ask: may_create(read, ask["account"]),
          "sb_getEvent": lambda read, ask: sale_of(read, ask["event"])}
+
+
+def seat_of(read, ask, slot):
+    if not (event := read(("event", ask["event"]))) or not event["numbered"] or not 1 <= ask["seat"] <= event["amount"]:
+        return None
+    if not (seat := shown(read(("seat", ask["event"], ask["seat"])), slot)):
+        return {"state": "free"}
+    more = {"reserved": {"until": seat.until}, "sold": {"paid": seat.paid, "refundPrice": refund_price(event, seat)}}
+    return {"state": seat.state, "account": seat.account} | more.get(seat.state, {})
 
 
 def reads(history):
@@ -329,6 +342,10 @@ def reads(history):
         for call in history.answered[method]:
             ask, value = call["params"], call["result"]["value"]
             yield call, history.replays[ask["ledger"]], as_sale(value) if isinstance(value, dict) else value, partial(expected, ask=ask)
+    for call in history.answered["sb_getSeat"]:
+        ask, value = call["params"], call["result"]["value"]
+        first, last = history.slots_between(ask["ledger"], call["start"], call["end"])
+        yield call, history.replays[ask["ledger"]], value, partial(seat_of, ask=ask, slot=first if "until" in (value or {}) else last)
 
 
 def writes_that_give(value, replay, compute, positions): return {written for written, result in replay.states(compute, *positions).items() if result == value}
