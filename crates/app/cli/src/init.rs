@@ -76,6 +76,10 @@ pub(crate) fn run(
             let scenario = sb_node::read_text(&path)?;
             let recipe = Recipe { set, scenario };
             let shape = recipe.scenario()?.network;
+            ensure!(
+                shape.singles_wait_for_cut.is_empty(),
+                "only `run` takes `network.singles_wait_for_cut`: set it in those ledgers' `[policy]` instead"
+            );
             description.network = shape.applied_to(description.network);
             description.hosts.vector_signatures &= shape.vector_signatures;
             description.hosts.client_hints |= shape.client_hints;

@@ -46,6 +46,8 @@ pub struct Site {
     pub vector_signatures: bool,
     /// Its replicas' `client_hints`, from this start until the next.
     pub client_hints: bool,
+    /// The ledgers, or families of ledgers, whose policy gets `singles_wait_for_cut`.
+    pub singles_wait_for_cut: Vec<Name>,
     /// How long its messages take, from this start until the next.
     pub delays: Delays,
     /// The certificate that its gateways show, if they are to speak TLS.
@@ -62,6 +64,7 @@ impl Site {
             controls_port: None,
             vector_signatures: true,
             client_hints: false,
+            singles_wait_for_cut: Vec::new(),
             delays: Delays::default(),
             public_tls: None,
         }
@@ -228,6 +231,9 @@ impl LocalNetwork {
             }
             config.vector_signatures = self.site.vector_signatures;
             config.client_hints = self.site.client_hints;
+            if self.site.singles_wait_for_cut.iter().any(|&family| id.group.is_in_family(family)) {
+                config.policy.insert("singles_wait_for_cut".into(), true.into());
+            }
         })?;
         self.save_switches(id, Switches::default())?;
         self.restart(id)

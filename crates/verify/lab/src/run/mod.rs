@@ -134,6 +134,7 @@ impl Run<'_> {
         let site = Site {
             vector_signatures: shape.vector_signatures,
             client_hints: shape.client_hints,
+            singles_wait_for_cut: shape.singles_wait_for_cut.clone(),
             delays: shape.delays(),
             public_tls: self.certificate.as_ref().map(|it| it.files.clone()),
             ..Site::new(self.workspace.network(), &options.binary)

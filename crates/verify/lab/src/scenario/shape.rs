@@ -39,6 +39,10 @@ pub struct Shape {
     pub slot_ms: u64,
     /// The time between rounds, if not a new network's usual one.
     pub round_ms: Option<u64>,
+    // Gain: see `StandardPolicy::singles_wait_for_cut`. Empty because scenarios measure what a node does by default. Fill it
+    // to measure what early singles cost bundles. Journal: journal/early-singles.md.
+    /// The ledgers, or families of ledgers, whose policy has `singles_wait_for_cut`.
+    pub singles_wait_for_cut: Vec<Name>,
     /// The one-way delay between any two nodes.
     pub delay_ms: u64,
     /// How many regions the ledgers of each kind, the builder groups and the gateways are dealt round.
@@ -79,6 +83,7 @@ impl Default for Shape {
             archive_sets: None,
             slot_ms: 1000,
             round_ms: None,
+            singles_wait_for_cut: Vec::new(),
             delay_ms: 0,
             regions: 1,
             region_delay_ms: 0,
@@ -222,6 +227,10 @@ impl Shape {
         within("archive_sets", self.archive_sets.unwrap_or(1).into(), 1, groups)?;
         within("slot_ms", self.slot_ms, 10, 60_000)?;
         within("round_ms", self.round_ms.unwrap_or(0), 0, self.slot_ms)?;
+        for &family in &self.singles_wait_for_cut {
+            let is_known = self.ledgers().iter().any(|(ledger, _)| ledger.is_in_family(family));
+            require(is_known, "singles_wait_for_cut", format!("there is no ledger or family {family}"))?;
+        }
         within("delay_ms", self.delay_ms, 0, 10_000)?;
         within("regions", self.regions.into(), 1, MAX_GROUPS.into())?;
         within("region_delay_ms", self.region_delay_ms, 0, 10_000)?;
