@@ -31,7 +31,8 @@
 //!    waits for a recovery.
 //! 5. **Only [`found`] founds a group.** Empty disks never do.
 //! 6. **A silent leader is replaced after 200 ms**, or up to 400 ms under load; one that hangs up, at
-//!    once. A leader that is merely slow hands over.
+//!    once. A leader that is merely slow hands over. One that hears no majority falls quiet, and stays for 2 s
+//!    if too few voters are left to elect another.
 //! 7. **Replicas compare a digest of their states.** Raft does not pass between two that differ, and one
 //!    that differs from a majority gives up its state until an operator rebuilds it. A role must tell
 //!    nothing of its state beyond [`Replica::confirmed_index`].

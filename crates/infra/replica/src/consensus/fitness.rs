@@ -16,7 +16,8 @@ use crate::Standing;
 const MARGIN_MS: u64 = 60;
 /// It must stay so for this long.
 const OUTDONE_FOR_MS: u64 = 400;
-/// A lead is kept at least this long, so that a busy machine does not pass it round and round.
+/// A lead is kept at least this long, so that a busy machine does not pass it round and round. One that is outdone by its
+/// machine's stalls alone is not: they are the same whether it leads or not.
 const MIN_LEAD_MS: u64 = 3_000;
 /// The lag of a replica that hears no majority.
 const UNREACHABLE_MS: u64 = 60_000;
@@ -169,13 +170,14 @@ impl Consensus {
         if self.loses_acknowledgements(now_ms) && self.pass_lead(host, Successor::Next) {
             return;
         }
-        let spare_ms = self.lag_ms(now_ms).saturating_sub(MARGIN_MS);
-        let fitter = self.fittest_peer(now_ms).filter(|&(lag_ms, _)| lag_ms.saturating_mul(2) < spare_ms);
+        let outdoes =
+            |peer_ms: u64, own_ms: u64| peer_ms.saturating_mul(2) < own_ms.saturating_sub(MARGIN_MS);
+        let fitter = self.fittest_peer(now_ms).filter(|&(lag_ms, _)| outdoes(lag_ms, self.lag_ms(now_ms)));
         let lead = self.lead.as_mut().expect("it has an opening");
         lead.outdone_since_ms = fitter.and(lead.outdone_since_ms.or(Some(now_ms)));
-        if let Some((_, successor)) = fitter
+        if let Some((lag_ms, successor)) = fitter
             && lead.outdone_since_ms.is_some_and(|since_ms| now_ms >= since_ms + OUTDONE_FOR_MS)
-            && now_ms >= lead.since_ms + MIN_LEAD_MS
+            && (now_ms >= lead.since_ms + MIN_LEAD_MS || outdoes(lag_ms, self.stalled_ms_per_s))
         {
             self.hand_over(host, successor);
         }

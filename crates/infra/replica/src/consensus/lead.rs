@@ -1,4 +1,4 @@
-//! What only a leader does: heartbeats, barriers, admissions, and giving up the lead.
+//! What only a leader does: heartbeats, barriers, admissions, and handing the lead over.
 
 use std::{collections::BTreeMap, mem};
 
@@ -8,20 +8,16 @@ use raft::{
 };
 use sb_host::{Host, Point};
 
-use super::{Consensus, home::Calm, raft_id};
+use super::{Consensus, home::Calm, quorum::Quorum, raft_id};
 use crate::{
     Barrier,
     log::{Payload, Position},
     message::{Home, Report},
 };
 
-const HEARTBEAT_MS: u64 = 50;
+pub(super) const HEARTBEAT_MS: u64 = 50;
 /// While an entry, a digest or a barrier is overdue, heartbeats come this often: their answers reveal a loss.
 const HURRIED_HEARTBEAT_MS: u64 = 15;
-/// A leader steps down when it has heard no majority for this much longer than voters would wait for it.
-const QUORUM_SLACK_MS: u64 = 80;
-/// It also does when it has committed nothing, and heard only answers to heartbeats, for this long and two round trips.
-const HEARTBEATS_ALONE_MS: u64 = 400;
 /// A hand-over that has not succeeded after this long is called off.
 const HAND_OVER_TIMEOUT_MS: u64 = 400;
 /// The most rounds of barriers under way. Later barriers gather for the next.
@@ -55,7 +51,7 @@ pub(super) struct Lead {
     /// The commit index, the confirmed one and the barriers passed when any last moved or nothing waited, and when.
     progress: ([u64; 3], u64),
     barrier_rounds: u64,
-    check_quorum_at_ms: u64,
+    pub(super) quorum: Quorum,
     hand_over_until_ms: Option<u64>,
 }
 
@@ -69,8 +65,18 @@ struct Follower {
 }
 
 impl Lead {
+    /// When the follower last answered an entry or a heartbeat of this lead.
+    pub(super) fn answered_ms(&self, number: u16) -> Option<u64> {
+        self.followers.get(&number)?.heard_at_ms
+    }
+
+    /// When anything last moved, or nothing waited.
+    pub(super) fn progressed_ms(&self) -> u64 {
+        self.progress.1
+    }
+
     pub(super) fn excuse_followers_until(&mut self, until_ms: u64) {
-        self.check_quorum_at_ms = self.check_quorum_at_ms.max(until_ms);
+        self.quorum.check_at_ms = self.quorum.check_at_ms.max(until_ms);
         (self.outdone_since_ms, self.unacknowledged) = (None, None);
     }
 
@@ -112,7 +118,7 @@ impl Consensus {
             heartbeat_at_ms: now_ms,
             progress: ([0; 3], now_ms),
             barrier_rounds: 0,
-            check_quorum_at_ms: now_ms + self.quorum_timeout_ms(now_ms) + self.writer.fsync_ms(now_ms),
+            quorum: Quorum::due_at(now_ms + self.quorum_timeout_ms(now_ms) + self.writer.fsync_ms(now_ms)),
             hand_over_until_ms: None,
         });
         self.loss_detector.has_served = true;
@@ -281,7 +287,7 @@ impl Consensus {
         }
     }
 
-    fn beat(&mut self, now_ms: u64) {
+    pub(super) fn beat(&mut self, now_ms: u64) {
         let lead = self.lead.as_mut().expect("only a leader beats");
         lead.heartbeat_at_ms = now_ms;
         if lead.hand_over_until_ms.take_if(|until_ms| now_ms >= *until_ms).is_some() {
@@ -304,57 +310,6 @@ impl Consensus {
         let (term, Position { term: log_term, index }) = (self.raft.term, self.log().last());
         let msg_type = MessageType::MsgTimeoutNow;
         self.raft.msgs.push(eraftpb::Message { msg_type, to, term, log_term, index, ..Default::default() });
-    }
-
-    /// For how long this leader has not heard a majority, if it has ever heard one.
-    pub(super) fn quorum_silence_ms(&self, now_ms: u64) -> Option<u64> {
-        let followers = &self.lead.as_ref()?.followers;
-        self.for_quorum(|voter| Some(now_ms.saturating_sub(followers.get(&voter)?.heard_at_ms?)))
-    }
-
-    /// As of the last turn, so that a leader does not take its own delay for its followers' silence.
-    pub(crate) fn hears_majority(&self) -> bool {
-        self.quorum_silence_ms(self.turn_at_ms).is_some_and(|silence_ms| silence_ms <= 2 * HEARTBEAT_MS)
-    }
-
-    /// A link that comes and goes can let heartbeats and their answers through, and nothing else. The leader then commits
-    /// nothing, and has no reports by which to choose a successor.
-    fn hears_only_heartbeats(&self, now_ms: u64) -> bool {
-        let Some(lead) = &self.lead else { return false };
-        let patience_ms = HEARTBEATS_ALONE_MS + 2 * self.round_trip_ms();
-        let only_answers = |voter| {
-            let answered_ms = lead.followers.get(&voter)?.heard_at_ms?;
-            (answered_ms >= self.peers.get(&voter)?.heard_at_ms + patience_ms).then_some(0)
-        };
-        self.commit() < self.log().last().index
-            && now_ms >= lead.progress.1 + patience_ms
-            && self.members.majority() > 1
-            && self.for_quorum(only_answers).is_some()
-    }
-
-    fn check_quorum(&mut self, host: &mut dyn Host) {
-        let now_ms = host.uptime_ms();
-        if self.lead.as_ref().is_none_or(|lead| now_ms < lead.check_quorum_at_ms) {
-            return;
-        }
-        let silence_ms = self.quorum_silence_ms(now_ms);
-        let left_ms =
-            silence_ms.map_or(0, |silence_ms| self.quorum_timeout_ms(now_ms).saturating_sub(silence_ms));
-        if left_ms > 0 && !self.hears_only_heartbeats(now_ms) {
-            self.lead.as_mut().expect("it leads").check_quorum_at_ms = now_ms + left_ms;
-            return;
-        }
-        tracing::warn!(node = %self.config.id, "no majority answers, so this replica steps down");
-        // If they can still hear this replica, it saves them waiting for its silence.
-        if let Some(successor) = self.other_voters().max_by_key(|&voter| self.matched(voter)) {
-            self.raft.send_timeout_now(raft_id(successor));
-        }
-        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
-        self.notice_role(host);
-    }
-
-    fn quorum_timeout_ms(&self, now_ms: u64) -> u64 {
-        self.timeout_ms(now_ms) + QUORUM_SLACK_MS + self.round_trip_ms()
     }
 
     fn step_locally(&mut self, msg_type: MessageType, from: u64, entries: Vec<eraftpb::Entry>) {

@@ -14,6 +14,7 @@ mod lead;
 mod loss;
 mod members;
 mod outbox;
+mod quorum;
 mod rejoin;
 mod repair;
 mod sources;
@@ -335,6 +336,10 @@ impl Consensus {
             _ if self.is_bid_of_retired(message) => false,
             MessageType::MsgRequestPreVote => floor.admits(position) && !self.is_loyal(now_ms),
             MessageType::MsgRequestVote => floor.admits(position),
+            // A leader that hears no majority names no position. One that hands over does, as in the next arm.
+            MessageType::MsgTimeoutNow if position == Position::EMPTY => {
+                self.may_campaign(now_ms) && self.can_do_without(message.from, now_ms)
+            }
             MessageType::MsgTimeoutNow => self.may_campaign(now_ms) && self.log().last() >= position,
             MessageType::MsgAppend => {
                 let done = self.local.applied.min(self.raft.raft_log.persisted);

@@ -101,7 +101,9 @@ impl Consensus {
     fn send_raft(&mut self, host: &mut dyn Host, message: &eraftpb::Message) {
         let to = number_of(message.to).expect("`raft` knows only ids that it was given");
         let Some(incarnation) = self.incarnation_of(to) else { return };
-        if self.lead.as_mut().is_some_and(|lead| lead.is_hasty_repeat(to, message, host.uptime_ms())) {
+        if self.lead.as_mut().is_some_and(|lead| {
+            lead.quorum.withholds(message) || lead.is_hasty_repeat(to, message, host.uptime_ms())
+        }) {
             return;
         }
         let message = RaftMessage::from_raft(message);

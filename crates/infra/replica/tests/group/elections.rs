@@ -150,6 +150,70 @@ fn a_leader_that_cannot_hear_gives_way() {
     assert!(worst_ms("deaf leader", waits_ms) < 900);
 }
 
+/// A busy group that has lost all the followers that it can spare. Returns its leader, and those that are left and lost.
+fn bare_majority(seed: u64, lose: fn(&mut World, u16, u16)) -> (World, u16, Vec<u16>) {
+    let (mut world, leader) = busy_group(seed);
+    let mut left = Vec::from_iter(world.numbers().filter(|&it| it != leader));
+    left.rotate_left(seed as usize / 2 % 2);
+    left.split_off(left.len() / 2).into_iter().for_each(|lost| lose(&mut world, leader, lost));
+    world.run(1_000);
+    (world, leader, left)
+}
+
+#[test]
+fn a_leader_that_nobody_can_replace_waits_for_a_starved_follower() {
+    let waits_ms = for_seeds(0..40, |seed| {
+        let (mut world, leader, left) = bare_majority(seed, |world, _, lost| world.kill(lost));
+        let (term, stall_ms) = (world.status(leader).term, 250 + 40 * seed);
+        world.pause(left[0], stall_ms);
+        let wait_ms = longest_wait_ms(&mut world, 3_000);
+        assert_eq!((world.leader(), world.status(leader).term), (Some(leader), term));
+        wait_ms - stall_ms
+    });
+    assert!(worst_ms("beyond the stall of a follower that is needed", waits_ms) < 60);
+}
+
+#[test]
+fn a_follower_that_was_starved_for_longer_is_not_handed_the_lead() {
+    for_seeds(0..20, |seed| {
+        let (mut world, leader, left) = bare_majority(2 * seed, |world, _, lost| world.kill(lost));
+        world.pause(left[0], 3_000 + 13 * seed);
+        world.run(2_900);
+        assert_eq!(world.leader(), None);
+        assert!(world.time_to_commit_ms(1_000).is_some());
+        assert_eq!(world.leader(), Some(leader));
+    });
+}
+
+/// The voters that it takes for lost are only cut off from it.
+#[test]
+fn a_leader_that_wrongly_thinks_that_nobody_can_replace_it_holds_up_no_election() {
+    let waits_ms = for_seeds(0..40, |seed| {
+        let cut = |world: &mut World, leader, lost| world.cuts.extend([(leader, lost), (lost, leader)]);
+        let (mut world, leader, left) = bare_majority(seed, cut);
+        if left.len() > 1 {
+            world.kill(left[1]);
+        } else {
+            world.cuts.insert((left[0], leader));
+        }
+        longest_wait_ms(&mut world, 3_000)
+    });
+    assert!(worst_ms("leader loses its last follower", waits_ms) < 900);
+}
+
+#[test]
+fn a_replica_on_a_machine_that_stalls_does_not_keep_a_lead_that_it_has_won() {
+    for_seeds(0..12, |seed| {
+        let (mut world, leader) = busy_group(seed);
+        let starved = (leader + 1) % world.numbers().end;
+        world.node(starved).stalled_ms_per_s = 300;
+        world.operate(leader, Operation::HandOver(Some(starved))).unwrap();
+        assert!(world.run_until(100, |world| world.leader() == Some(starved)).is_some());
+        world.run(700);
+        assert!(world.leader().is_some_and(|it| it != starved));
+    });
+}
+
 #[test]
 fn a_slow_or_lossy_leader_hands_over() {
     let waits_ms = for_seeds(0..40, |seed| {

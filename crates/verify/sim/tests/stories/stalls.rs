@@ -3,7 +3,8 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use sb_group::Message;
-use sb_protocol::Network;
+use sb_host::Point;
+use sb_protocol::{Network, Status};
 use sb_sim::Story;
 
 use crate::{CASH, CASH_AND_TICKETS, genesis};
@@ -37,6 +38,27 @@ fn a_deposed_leader_never_says_that_it_leads_its_successors_term() {
         assert!(!status.leading || status.term == term, "it says that it leads term {}", status.term);
         !status.leading
     });
+}
+
+#[test]
+fn a_leader_keeps_its_lead_while_the_only_follower_that_is_left_stalls() {
+    for stall_ms in [350, 600, 1200] {
+        let mut story = Story::start(0, Story::network(&CASH_AND_TICKETS), genesis(2, 100));
+        let (leader, mut followers) = (story.leader(CASH), story.members(CASH));
+        followers.retain(|&id| id != leader);
+        story.kill(followers[0]);
+        story.wait_ms(2000);
+        let elections = story.times_reached(Point::Elected);
+
+        story.pause(followers[1], stall_ms);
+        story.wait_ms(stall_ms + 100);
+        let single = story.sign_payment(&Story::user(1), 60, &[CASH]);
+        let id = story.send(&single).unwrap();
+        story.wait_ms(1100);
+
+        assert!(matches!(story.status(id), Status::Applied { .. }));
+        assert_eq!((story.leader(CASH), story.times_reached(Point::Elected)), (leader, elections));
+    }
 }
 
 #[test]
