@@ -26,6 +26,8 @@ const BUNDLE_WEIGHT: usize = 3;
 const SINGLE_PATIENCE_MS: u64 = 400;
 /// Bundles have no such promise, so a burst of them is queued. With the window, that makes 3 s.
 const BUNDLE_PATIENCE_MS: u64 = 3_000 - WINDOW_MS;
+/// A leader must have worked on a queue for this long before its rate is held against those who wait in it.
+const SHOWS_RATE_MS: u64 = 400;
 /// A sender with so little pending has no queue of its own, in sockets or elsewhere, for which time must be kept.
 const WALLET_WEIGHT: u32 = 16;
 /// The most that may wait here, which takes about 70 MB.
@@ -59,6 +61,8 @@ pub(crate) struct Intake {
     takes_singles: bool,
     /// Whether an answer has taken longer than a window should, and none has been prompt with nothing queued since.
     is_behind: bool,
+    /// When the leader first answered with the present queue before it. Until then it had too little to do, or was stalled.
+    pressed_since_ms: Option<u64>,
     /// The weight that light senders have sent past a full window.
     bypassing: usize,
     /// The uptime at which the leader last answered for something that it had checked.
@@ -83,6 +87,7 @@ impl Intake {
             takes_singles,
             is_behind: false,
             served_ms: None,
+            pressed_since_ms: None,
             bypassing: 0,
             led_ms: 0,
             heard_ms: None,
@@ -102,7 +107,9 @@ impl Intake {
         self.heard_ms = leader.map(|_| now_ms);
         let new = leader.filter(|&it| self.last_leader.is_none_or(|(last, _)| last != it));
         self.last_leader = new.map(|it| (it, self.led_ms)).or(self.last_leader);
-        self.delay.advance(self.led_ms, self.has_queue() && new.is_none());
+        let is_standing = self.has_queue() && new.is_none();
+        self.delay.advance(self.led_ms, is_standing);
+        self.pressed_since_ms.take_if(|_| !is_standing);
         self.surge.take_if(|_| new.is_some());
         self.follow_surge(now_ms);
         self.window.advance(self.led_ms);
@@ -214,6 +221,7 @@ impl Intake {
         self.surge.iter_mut().for_each(|surge| surge.count_answer(weight));
         if checked > 0 {
             self.served_ms = self.heard_ms;
+            self.pressed_since_ms = self.pressed_since_ms.or(self.has_queue().then_some(self.led_ms));
             let took_ms = self.waited_ms(led_ms);
             self.window.time(took_ms, had_no_queue);
             self.is_behind =
@@ -267,7 +275,9 @@ impl Intake {
         // A leader that pauses has no rate, and light senders must keep their places through that.
         let beyond_least = queued.saturating_sub(self.window_size().least);
         let wait_ms = forecast_ms(beyond_least, self.window.rate_per_s(), 1000);
-        (self.heard_ms.is_some() && self.delay.is_too_long(wait_ms, self.patience_ms()))
+        let has_shown_rate = self.delay.is_overloaded()
+            || self.pressed_since_ms.is_some_and(|since_ms| self.led_ms >= since_ms + SHOWS_RATE_MS);
+        (self.heard_ms.is_some() && has_shown_rate && self.delay.is_too_long(wait_ms, self.patience_ms()))
             .then_some(Rule::Delay)
     }
 }

@@ -40,6 +40,15 @@ fn play(leader: &Leader, rates_per_s: &[u64]) -> Vec<Vec<Second>> {
 
 /// The same, with the clients' rates in each second.
 fn play_seconds(leader: &Leader, rates_per_s: &[&[u64]]) -> Vec<Vec<Second>> {
+    play_with_stalls(leader, rates_per_s, |_| false)
+}
+
+/// The same, with a leader that does nothing in the ticks for which it `is_stalled`.
+fn play_with_stalls(
+    leader: &Leader,
+    rates_per_s: &[&[u64]],
+    mut is_stalled: impl FnMut(u64) -> bool,
+) -> Vec<Vec<Second>> {
     let (mut stage, mut calls, mut queue, mut work) = (Stage::new(), Vec::new(), VecDeque::new(), 0);
     let mut seconds = vec![vec![Second::default(); rates_per_s.len()]; rates_per_s[0].len()];
     let (mut salts, mut outcomes) = (0.., Vec::new());
@@ -57,7 +66,8 @@ fn play_seconds(leader: &Leader, rates_per_s: &[&[u64]]) -> Vec<Vec<Second>> {
             stage.notify(MONEY, mem::take(&mut outcomes));
         }
         queue.extend(stage.all_asked(MONEY).into_iter().map(|asked| (now_ms + leader.latency_ms, asked)));
-        if now_ms % 1000 >= leader.pause_ms && queue.front().is_some_and(|&(due_ms, _)| due_ms <= now_ms) {
+        let runs = !is_stalled(now_ms) && now_ms % 1000 >= leader.pause_ms;
+        if runs && queue.front().is_some_and(|&(due_ms, _)| due_ms <= now_ms) {
             work += (leader.capacity_per_s * TICK_MS / (1000 - leader.pause_ms)) as usize;
             while let Some((_, asked)) =
                 queue.pop_front_if(|(due_ms, asked)| *due_ms <= now_ms && asked.bundles().len() <= work)
@@ -179,6 +189,22 @@ fn refusals_end_with_the_overload_though_the_leader_pauses_in_every_second() {
 fn a_stalled_leader_under_a_light_load_is_waited_for() {
     let leader = Leader { capacity_per_s: 20_000, latency_ms: 20, pause_ms: 900 };
     assert!(play(&leader, &[2_000])[0].iter().all(|second| second.refused == 0));
+}
+
+#[test]
+fn one_stall_of_a_busy_leader_with_room_to_spare_gets_nothing_refused() {
+    let leader = Leader { capacity_per_s: 24_000, latency_ms: 60, pause_ms: 0 };
+    let seconds = &play_with_stalls(&leader, &[&[12_000][..]; 3], |ms| (1000..1650).contains(&ms))[0];
+    assert!(seconds.iter().all(|it| it.refused == 0 && it.longest_wait_ms < 800), "{seconds:?}");
+}
+
+/// A zone is lost. Another gateway's clients come here with their backlog, and the leader then stalls for a third of the time.
+#[test]
+fn a_leader_is_not_judged_by_the_rate_that_it_was_offered_before_a_stall() {
+    let leader = Leader { capacity_per_s: 30_000, latency_ms: 100, pause_ms: 0 };
+    let is_stalled = |ms| (1000..1550).contains(&ms) || ms > 1550 && ms % 150 < 50;
+    let seconds = &play_with_stalls(&leader, &[&[3_500], &[10_500], &[7_000], &[7_000]], is_stalled)[0];
+    assert!(seconds.iter().all(|it| it.refused == 0 && it.longest_wait_ms < 900), "{seconds:?}");
 }
 
 #[test]
