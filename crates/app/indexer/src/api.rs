@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail};
 use jsonrpsee::core::client::{ClientT, Error};
 use jsonrpsee::ws_client::WsClientBuilder;
-use sb_protocol::{Address, BundleId, Certificate, Hash, Name, Reference, SignedHeader, Step, text};
+use sb_protocol::{
+    Address, BundleId, Certificate, Hash, Name, Reference, RoundDecision, SignedHeader, Step, text,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use crate::feed::Cursor;
@@ -448,6 +450,9 @@ pub struct Split {
     pub missing_from: Name,
     /// The certificates by which the two ledgers settled the link, as far as they show them.
     pub certificates: Vec<Certificate>,
+    /// With rounds: the two ledgers' decisions on one round, if those contradict each other.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rounds: Vec<RoundDecision>,
     /// The builder group, if two of those [contradict](Certificate::contradiction) each other.
     pub liar: Option<Name>,
 }

@@ -5,7 +5,7 @@
 
 use hashbrown::HashSet;
 use sb_client::{ApiError, Client, api};
-use sb_protocol::{BundleId, Certificate, LinkAt, Name, Network, PartStatus, SignedHeader};
+use sb_protocol::{BundleId, Certificate, LinkAt, Name, Network, PartStatus, RoundDecision, SignedHeader};
 
 use crate::api::{Alarm, Split};
 use crate::cut::{Missing, parts};
@@ -35,18 +35,44 @@ pub(crate) async fn inquire(
         return Ok(Some(Event::Outdated));
     }
 
-    let mut certificates = Vec::new();
+    let (mut certificates, mut rounds) = (Vec::new(), Vec::new());
     if let Some((link, _)) = home.and_then(|home| header.link_of(home)) {
         certificates = settled_by(client, header.ledger, link).await?;
-        if let Some(link) = if_kept(find_link(client, ledger, link).await)?.flatten() {
-            certificates.extend(settled_by(client, ledger, link).await?);
+        if let Some(other) = if_kept(find_link(client, ledger, link).await)?.flatten() {
+            rounds = split_round(client, network, [(header.ledger, link), (ledger, other)]).await?;
+            // A ledger takes no end that goes against its rounds, and so may never have a certificate.
+            if rounds.is_empty() {
+                certificates.extend(settled_by(client, ledger, other).await?);
+            }
         }
     }
     let is_contradicted =
         |one: &&Certificate| certificates.iter().any(|other| one.contradiction(other, network).is_some());
-    let liar = certificates.iter().find(is_contradicted).map(|certificate| certificate.link.group);
-    let split = Split { ids, block, missing_from: ledger, certificates, liar };
+    let lied_about = certificates.iter().find(is_contradicted).map(|certificate| certificate.link);
+    let liar = lied_about.or(rounds.first().map(|round| round.link)).map(|link| link.group);
+    let split = Split { ids, block, missing_from: ledger, certificates, rounds, liar };
     Ok(Some(Event::Alarm(Alarm::Split(split.into()))))
+}
+
+/// Two decisions on one round that contradict each other, one from each of these ledgers, or none.
+async fn split_round(
+    client: &Client,
+    network: &Network,
+    links: [(Name, LinkAt); 2],
+) -> Result<Vec<RoundDecision>, ApiError> {
+    let mut settled = [Vec::new(), Vec::new()];
+    for (rounds, (ledger, LinkAt { group, height, .. })) in settled.iter_mut().zip(links) {
+        let decisions = match client.call(api::GetSettledRounds { group, height, ledger }).await {
+            // The network's format, or the gateway's release, has no rounds.
+            Err(ApiError::InvalidRequest(_)) => None,
+            answer => if_kept(answer)?,
+        };
+        rounds.extend(decisions.into_iter().flatten().filter_map(RoundDecision::into_certificate));
+    }
+    let [ones, others] = &settled;
+    let mut pairs = ones.iter().flat_map(|one| others.iter().map(move |other| [one, other]));
+    let lie = pairs.find(|[one, other]| one.contradiction(other, network).is_some());
+    Ok(lie.into_iter().flatten().cloned().filter_map(RoundDecision::of).collect())
 }
 
 /// Whether the block of `seal` is still in its chain with these parts. Its header alone stays the same if they are voided.

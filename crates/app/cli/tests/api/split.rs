@@ -6,9 +6,9 @@ use std::{cell::RefCell, net::TcpListener, rc::Rc, sync::Arc, time::Duration};
 use jsonrpsee::{RpcModule, server::Server, types::ErrorObjectOwned};
 use sb_client::api::{Method, MethodVisitor, each_method};
 use sb_group::{Message, Request};
-use sb_indexer::api::{Alarm, GetAlarms, GetHistory, ask};
+use sb_indexer::api::{Alarm, GetAlarms, GetHistory, Split, ask};
 use sb_indexer::{Config, Indexer, NetworkFiles};
-use sb_protocol::{Address, BundleId, Decision, Name, Network, Step, action::kind::PAYMENTS};
+use sb_protocol::{Address, BundleId, Decision, Genesis, Name, Network, Step, action::kind::PAYMENTS};
 use sb_sim::Story;
 use tokio::sync::{mpsc, oneshot};
 
@@ -81,12 +81,14 @@ fn split_a_bundle(story: &mut Story, network: Name) -> BundleId {
     id
 }
 
-#[tokio::test]
-async fn a_bundle_that_a_thief_has_split_raises_the_alarm_with_its_proof_and_the_index_goes_on() {
+/// Starts an indexer beside a story in which one bundle is split and the next is whole, and runs `check` on its URL.
+async fn index_a_split(
+    start: fn(u64, Network, Genesis) -> Story,
+    check: impl AsyncFnOnce(&str, &Network, [BundleId; 2]),
+) {
     let (network, genesis) = (Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(2, 100));
-    // With rounds the index stops instead: known issue 717.
-    let mut story = Story::start_without_rounds(0, network.clone(), genesis.clone());
-    let (split, whole) = (split_a_bundle(&mut story, network.name), pay_on_both(&mut story));
+    let mut story = start(0, network.clone(), genesis.clone());
+    let ids = [split_a_bundle(&mut story, network.name), pay_on_both(&mut story)];
 
     let (sender, mut errands) = mpsc::unbounded_channel();
     let mut gateway = Gateway(RpcModule::new(sender));
@@ -107,22 +109,51 @@ async fn a_bundle_that_a_thief_has_split_raises_the_alarm_with_its_proof_and_the
             errand(&mut story);
         }
     };
-    let listed = at_last(async {
-        loop {
-            let question = GetHistory { account: SHOP, before: None, limit: None };
-            let entries = ask(&indexer.url(), question).await.unwrap().value.entries;
-            if !entries.is_empty() {
-                return Vec::from_iter(entries.iter().map(|entry| entry.id));
-            }
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    });
+    let url = indexer.url();
     tokio::select! {
         () = serving => unreachable!("the server runs"),
-        listed = listed => assert_eq!(listed, [whole]),
+        () = check(&url, &network, ids) => {}
     }
-    let alarms = ask(&indexer.url(), GetAlarms::default()).await.unwrap().value.entries;
+}
+
+/// The first page of the indexer's that is not empty.
+async fn first_entries<T>(page: impl AsyncFn() -> Vec<T>) -> Vec<T> {
+    at_last(async {
+        loop {
+            match page().await {
+                entries if entries.is_empty() => tokio::time::sleep(Duration::from_millis(50)).await,
+                entries => return entries,
+            }
+        }
+    })
+    .await
+}
+
+async fn alarm_for(url: &str, split: BundleId) -> Split {
+    let alarms = first_entries(async || ask(url, GetAlarms::default()).await.unwrap().value.entries).await;
     let [Alarm::Split(alarm)] = &alarms[..] else { panic!("{alarms:?}") };
     assert_eq!((&alarm.ids[..], alarm.missing_from, alarm.liar), (&[split][..], LEDGERS[1], Some(BUILDER)));
-    assert_eq!(alarm.certificates[0].contradiction(&alarm.certificates[1], &network), Some(split));
+    (**alarm).clone()
+}
+
+#[tokio::test]
+async fn a_bundle_that_a_thief_has_split_raises_the_alarm_with_its_proof_and_the_index_goes_on() {
+    index_a_split(Story::start_without_rounds, async |url, network, [split, whole]| {
+        let question = || GetHistory { account: SHOP, before: None, limit: None };
+        let listed = first_entries(async || ask(url, question()).await.unwrap().value.entries).await;
+        assert_eq!(Vec::from_iter(listed.iter().map(|entry| entry.id)), [whole]);
+        let Split { certificates, .. } = alarm_for(url, split).await;
+        assert_eq!(certificates[0].contradiction(&certificates[1], network), Some(split));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_round_that_a_thief_has_split_raises_the_alarm_with_its_proof() {
+    index_a_split(Story::start, async |url, network, [split, _]| {
+        let rounds = alarm_for(url, split).await.rounds.into_iter();
+        let decisions = Vec::from_iter(rounds.map(|round| round.into_certificate().unwrap()));
+        assert_eq!(decisions[0].contradiction(&decisions[1], network), Some(split));
+    })
+    .await;
 }
