@@ -1,6 +1,6 @@
 //! Answers each question from one snapshot of the database.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use rusqlite::{Connection, Row, ToSql, params};
@@ -47,7 +47,7 @@ impl<'a> Snapshot<'a> {
     }
 
     pub(crate) fn holdings(&self, GetHoldings { account }: GetHoldings) -> Result<Holdings> {
-        let (mut amounts, mut shops, mut not_covered) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut amounts, mut shops, mut not_covered) = (BTreeMap::new(), Vec::new(), self.opening.leavers());
         for (&ledger, &kind) in &self.kinds {
             if is_covered(kind) {
                 let opening = self.opening.of(ledger, kind)?;
@@ -85,6 +85,7 @@ impl<'a> Snapshot<'a> {
         }
         all.holdings.sort_by_key(|holding| holding.ledger);
         all.not_covered.sort();
+        all.not_covered.dedup();
         Ok(all)
     }
 
@@ -149,8 +150,12 @@ impl<'a> Snapshot<'a> {
         };
         let (mut entries, has_more) = feed::read(self.database, subject, from, checked(limit)?)?;
         for entry in &mut entries {
-            let is_not_covered = |ledger: &Name| !self.kinds.get(ledger).copied().is_some_and(is_covered);
-            entry.not_covered = entry.bundle.heights.keys().copied().filter(is_not_covered).collect();
+            let Entry { heights, steps, .. } = &entry.bundle;
+            let is_listed = |ledger: &Name| {
+                heights.contains_key(ledger) && self.kinds.get(ledger).copied().is_some_and(is_covered)
+            };
+            let ledgers = BTreeSet::from_iter(steps.iter().map(|step| step.ledger));
+            entry.not_covered = ledgers.into_iter().filter(|ledger| !is_listed(ledger)).collect();
         }
         Ok(Feed { next: entries.last().map(|entry| entry.cursor).or(after), entries, has_more })
     }

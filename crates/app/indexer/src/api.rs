@@ -103,7 +103,7 @@ pub struct Holdings {
     /// What it has on EVM ledgers besides their money and their ether.
     pub tokens: Vec<Tokens>,
     /// The ledgers on which it may own more: those of a team's own kind, EVM ledgers with a genesis of their own, and
-    /// those whose logs the index has not counted in full. There it may own less too.
+    /// those that have left, or whose logs the index has not counted in full. There it may own less too.
     pub not_covered: Vec<Name>,
 }
 
@@ -381,7 +381,8 @@ pub struct FeedEntry {
     pub bundle: Entry,
     /// Each holding that it has changed, once.
     pub changes: Vec<Change>,
-    /// Those of its ledgers whose changes are not listed: EVM ledgers, and those of a team's own kind.
+    /// Those of its ledgers whose changes are not listed: EVM ledgers, those of a team's own kind, and any that left
+    /// before the index had read its part.
     pub not_covered: Vec<Name>,
 }
 

@@ -82,6 +82,12 @@ impl Opening {
     pub(crate) fn has_left(&self, ledger: Name) -> bool {
         self.departures.lock().unwrap_or_else(PoisonError::into_inner).has_left(ledger)
     }
+
+    /// The ledgers that have left. The index cannot tell whether it has their last blocks.
+    pub(crate) fn leavers(&self) -> Vec<Name> {
+        let departures = self.departures.lock().unwrap_or_else(PoisonError::into_inner);
+        departures.0.keys().copied().filter(|&ledger| departures.has_left(ledger)).collect()
+    }
 }
 
 impl LedgerOpening<'_> {

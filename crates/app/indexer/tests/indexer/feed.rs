@@ -1,10 +1,11 @@
 //! The feed gives each bundle once, or says why it cannot.
 
-use sb_indexer::api::{Cursor, FeedEntry, GetFeed};
-use sb_protocol::{Bundle, BundleId, Step, action};
+use sb_indexer::api::{Cursor, FeedEntry, GetFeed, GetHoldings};
+use sb_protocol::{Bundle, BundleId, Departure, Step, action};
+use tempfile::TempDir;
 
 use crate::gateway::TICKETS;
-use crate::{ALICE, BOB, EVENT, SELLER, Stage, genesis, payment, purchase};
+use crate::{ALICE, BOB, EVENT, SELLER, Stage, genesis, payment, purchase, until};
 
 /// Reads on to the end, one entry at a time.
 async fn read(stage: &Stage, mut question: GetFeed) -> Vec<FeedEntry> {
@@ -115,4 +116,29 @@ async fn the_index_of_an_older_release_says_where_its_feed_begins() {
     let refusal = refusal(&stage, GetFeed::default()).await;
     let cursor = refusal.split([' ', ':']).find_map(|word| word.parse().ok()).unwrap();
     assert_eq!(ids(&read(&stage, after(cursor)).await), [stage.id(&payment(ALICE, 2))]);
+}
+
+#[tokio::test]
+async fn a_ledger_that_left_before_all_its_blocks_were_read_is_named_as_not_covered() {
+    let mut stage = Stage::new().await;
+    stage.gateway.chains().land(&[&purchase(ALICE)]);
+    stage.caught_up(0).await;
+    stage.indexer = None;
+    stage.gateway.chains().land(&[&purchase(BOB)]);
+    stage.gateway.chains().network.departures.0.insert(TICKETS, Departure::Left);
+
+    for (is_built_again, of_the_first) in [(false, vec![]), (true, vec![TICKETS])] {
+        if is_built_again {
+            (stage.indexer, stage.folder) = (None, TempDir::new().unwrap());
+        }
+        stage.indexer = Some(stage.start(genesis()).unwrap());
+        until("it has Bob's payment", async || stage.owns(BOB).await == [90, 0]).await;
+
+        let entries = read(&stage, GetFeed::default()).await;
+        assert_eq!(
+            Vec::from_iter(entries.into_iter().map(|it| it.not_covered)),
+            [of_the_first, vec![TICKETS]]
+        );
+        assert_eq!(stage.ask(GetHoldings { account: BOB }).await.value.not_covered, [TICKETS]);
+    }
 }
