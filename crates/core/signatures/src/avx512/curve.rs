@@ -121,25 +121,26 @@ impl Jacobian {
 
     #[target_feature(enable = "avx512ifma")]
     fn doubled(&self) -> Self {
-        let (xx, yy) = (self.x.squared(), self.y.squared());
-        let z = self.y.times(&self.z).sum().doubled().carry();
-        let slope = xx.sum().doubled().plus(xx.sum()).carry();
-        let (xyy, yyyy) = (self.x.times(&yy), yy.squared());
-        let x = slope.squared().sum().plus(xyy.negated().doubled().doubled().doubled()).carry();
-        let run = xyy.sum().doubled().doubled().plus(x.negated()).carry();
-        let y = slope.times(&run).sum().plus(yyyy.negated().doubled().doubled().doubled()).carry();
+        let (xx, two_yy) = (self.x.square(), self.y.square().doubled().reduce());
+        let slope = xx.doubled().and(xx).reduce();
+        let z = self.y.product(&self.z).doubled().reduce();
+        let four_xyy = self.x.product(&two_yy).doubled().reduce();
+        let four_yyyy = two_yy.squared();
+        let x = slope.square().plus(four_xyy.negated().doubled()).reduce();
+        let y = slope.product(&four_xyy.minus(&x).carry()).plus(four_yyyy.negated().doubled()).reduce();
         Self { x, y, z }
     }
 
     /// The sum, and the ratio of its `z` to this one's.
     #[target_feature(enable = "avx512ifma")]
     fn plus(&self, other: &Affine) -> (Self, Field) {
-        let other = other.scaled(&self.z);
-        let (run, rise) = (other.x.minus(&self.x).carry(), other.y.minus(&self.y).carry());
+        let (zz, other_yz, minus_y) = (self.z.squared(), other.y.times(&self.z), self.y.negated());
+        let run = other.x.product(&zz).plus(self.x.negated()).reduce();
+        let rise = other_yz.product(&zz).plus(minus_y).reduce();
         let (run_squared, z) = (run.squared(), self.z.times(&run));
         let (run_cubed, start) = (run_squared.times(&run), self.x.times(&run_squared));
-        let x = rise.squared().minus(&run_cubed).plus(start.negated().doubled()).carry();
-        let y = rise.times(&start.minus(&x).carry()).minus(&self.y.times(&run_cubed)).carry();
+        let x = rise.square().plus(run_cubed.negated().plus(start.negated().doubled())).reduce();
+        let y = minus_y.carry().product(&run_cubed).and(rise.product(&start.minus(&x).carry())).reduce();
         (Self { x, y, z }, run)
     }
 
@@ -175,13 +176,20 @@ impl Total {
         self.begun |= mask;
     }
 
+    /// Multiplies its `x` by a cube root of 1, which multiplies the point by one modulo the curve's order.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn turn(&mut self, root: &Field) {
+        self.point.x = self.point.x.times(root);
+    }
+
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn scale(&mut self, z: &Field) {
         self.point.z = self.point.z.times(z);
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn to_affine(&self) -> Affine {
-        self.point.numerators().scaled(&self.point.z.inverse())
+    pub(super) fn to_affine(all: &[Self]) -> Vec<Affine> {
+        let inverses = Field::inverses(&Vec::from_iter(all.iter().map(|it| it.point.z)));
+        all.iter().zip(&inverses).map(|(it, inverse)| it.point.numerators().scaled(inverse)).collect()
     }
 }

@@ -1,7 +1,8 @@
 //! Numbers modulo `p = 2^256 - 2^32 - 977`, one in each place, in five limbs of 52 bits.
 //!
 //! The multiplier reads only 52 bits of a limb. So only a [`Field`], whose carries are done, can be
-//! multiplied, and adding gives a [`Sum`], whose carries are not.
+//! multiplied, and adding gives a [`Sum`], whose carries are not. Carries take longer than the multiplying does,
+//! so a formula adds what it can to a [`Product`] before it reduces that.
 
 use std::arch::x86_64::*;
 
@@ -25,6 +26,10 @@ pub(super) struct Field([__m512i; 5]);
 /// Limbs below `2^62`, which leaves room for hundreds of terms.
 #[derive(Clone, Copy)]
 pub(super) struct Sum([__m512i; 5]);
+
+/// Ten columns below `2^62`, and the last below `2^48`. That leaves room for eight products, and for sums.
+#[derive(Clone, Copy)]
+pub(super) struct Product([__m512i; 10]);
 
 pub(super) fn limbs_from(big_endian: &[u8; 32]) -> Limbs {
     let [d, c, b, a] = std::array::from_fn(|at| u64::from_be_bytes(big_endian.as_chunks().0[at]));
@@ -121,18 +126,30 @@ impl Field {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn times(&self, other: &Self) -> Self {
+        self.product(other).reduce()
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn squared(&self) -> Self {
+        self.square().reduce()
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn product(&self, other: &Self) -> Product {
         let mut columns = [everywhere(0); 10];
         for own in 0..5 {
             for others in 0..5 {
                 add_product(&mut columns, own + others, self.0[own], other.0[others]);
             }
         }
-        reduce(columns)
+        Product(columns)
     }
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn squared(&self) -> Self {
+    pub(super) fn square(&self) -> Product {
         let mut columns = [everywhere(0); 10];
         for low in 0..5 {
             for high in 0..5 {
@@ -147,7 +164,7 @@ impl Field {
         for at in 0..5 {
             add_product(&mut columns, 2 * at, self.0[at], self.0[at]);
         }
-        reduce(columns)
+        Product(columns)
     }
 
     /// `self^((p + 1) / 4)`: a square root, if there is one.
@@ -157,9 +174,28 @@ impl Field {
         start.followed_by(6, &two_ones).squared().squared()
     }
 
-    /// `self^(p - 2)`: the inverse, or zero for zero.
+    /// The inverse of each, or zero for zero, for the price of one.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn inverse(&self) -> Self {
+    pub(super) fn inverses(all: &[Self]) -> Vec<Self> {
+        let (zero, one) = (Self::small(0), Self::small(1));
+        let (mut product, mut steps) = (one, Vec::with_capacity(all.len()));
+        for number in all {
+            // A zero would spoil the same place of all the others.
+            let zeros = number.places_equal_to(&zero);
+            let factor = number.or_where(zeros, &one);
+            steps.push((product.or_where(zeros, &zero), factor));
+            product = product.times(&factor);
+        }
+        let (mut inverse, mut inverses) = (product.inverse(), vec![zero; all.len()]);
+        for (own, (before, factor)) in inverses.iter_mut().zip(steps).rev() {
+            (*own, inverse) = (inverse.times(&before), inverse.times(&factor));
+        }
+        inverses
+    }
+
+    /// `self^(p - 2)`.
+    #[target_feature(enable = "avx512ifma")]
+    fn inverse(&self) -> Self {
         let (start, two_ones) = self.start_of_exponent();
         start.followed_by(5, self).followed_by(3, &two_ones).followed_by(2, self)
     }
@@ -215,30 +251,57 @@ impl Sum {
     }
 }
 
+impl Product {
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn plus(mut self, other: Sum) -> Self {
+        for at in 0..5 {
+            self.0[at] = _mm512_add_epi64(self.0[at], other.0[at]);
+        }
+        self
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn and(mut self, other: Self) -> Self {
+        for at in 0..10 {
+            self.0[at] = _mm512_add_epi64(self.0[at], other.0[at]);
+        }
+        self
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn doubled(self) -> Self {
+        self.and(self)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn reduce(self) -> Field {
+        let Self(mut columns) = self;
+        for at in 5..9 {
+            columns[at + 1] = _mm512_add_epi64(columns[at + 1], _mm512_srli_epi64::<52>(columns[at]));
+        }
+        // Five limbs up is 2^260. What spills into column 5 again is below 2^34.
+        for at in 5..10 {
+            let high = std::mem::replace(&mut columns[at], everywhere(0));
+            add_product(&mut columns, at - 5, high, everywhere(FOLD << 4));
+        }
+        let excess =
+            _mm512_add_epi64(_mm512_srli_epi64::<48>(columns[4]), _mm512_slli_epi64::<4>(columns[5]));
+        columns[4] = _mm512_and_si512(columns[4], everywhere(TOP_LIMB));
+        add_product(&mut columns, 0, excess, everywhere(FOLD));
+        Field(propagate([columns[0], columns[1], columns[2], columns[3], columns[4]]))
+    }
+}
+
 /// Adds the product of the low 52 bits of each factor to columns `at` and `at + 1`.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
 fn add_product(columns: &mut [__m512i; 10], at: usize, left: __m512i, right: __m512i) {
     columns[at] = _mm512_madd52lo_epu64(columns[at], left, right);
     columns[at + 1] = _mm512_madd52hi_epu64(columns[at + 1], left, right);
-}
-
-/// Takes columns below `2^56`, the last below `2^46`.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn reduce(mut columns: [__m512i; 10]) -> Field {
-    for at in 5..9 {
-        columns[at + 1] = _mm512_add_epi64(columns[at + 1], _mm512_srli_epi64::<52>(columns[at]));
-    }
-    // Five limbs up is 2^260. What spills into column 5 again is below 2^32.
-    for at in 5..10 {
-        let high = std::mem::replace(&mut columns[at], everywhere(0));
-        add_product(&mut columns, at - 5, high, everywhere(FOLD << 4));
-    }
-    let excess = _mm512_add_epi64(_mm512_srli_epi64::<48>(columns[4]), _mm512_slli_epi64::<4>(columns[5]));
-    columns[4] = _mm512_and_si512(columns[4], everywhere(TOP_LIMB));
-    add_product(&mut columns, 0, excess, everywhere(FOLD));
-    Field(propagate([columns[0], columns[1], columns[2], columns[3], columns[4]]))
 }
 
 #[inline]

@@ -45,12 +45,13 @@ pub(super) fn ordinary(claims: &[Claim]) -> Vec<Option<Hint>> {
     }
     let (of_points, of_generator) = factors(claims);
     let factors = of_points.chunks(PLACES).zip(of_generator.chunks(PLACES));
-    for (claims, (of_point, of_generator)) in claims.chunks(PLACES).zip(factors) {
-        let point = point_of(claims);
-        let mut total = multiply(&[point], of_point);
-        add_generator(&mut total, of_generator);
+    let points: Vec<_> = claims.chunks(PLACES).map(|claims| point_of(claims)).collect();
+    let mut totals = Vec::with_capacity(points.len());
+    for (&point, (of_point, of_generator)) in points.iter().zip(factors) {
+        add_generator(totals.push_mut(multiply(&[point], of_point)), of_generator);
+    }
+    for ((claims, point), key) in claims.chunks(PLACES).zip(points).zip(Total::to_affine(&totals)) {
         // A key is right if both it and its point are on the curve. Factors of zero add up to `(0, 0)`.
-        let key = total.to_affine();
         let found = point.places_on_curve() & key.places_on_curve();
         let (key, y) = (key.to_bytes(), point.y.to_bytes());
         let hint_at = |place: usize| Hint { key: key[place], y: y[place] };
@@ -69,9 +70,14 @@ fn point_of(claims: &[Claim]) -> Affine {
 
 #[target_feature(enable = "avx512ifma")]
 fn add_generator(total: &mut Total, factors: &[[i16; GENERATOR_DIGITS]]) {
-    for (at, row) in GENERATOR.iter().enumerate() {
-        let digits = Digits::of(factors, |digits| digits[at]);
-        let chosen = |half: usize| Field::from_places(|place| row[digits.size(place).max(1) - 1][half]);
-        digits.add_to(total, Affine { x: chosen(0), y: chosen(1) });
+    let digits = Digits::of(factors.iter());
+    // The table is seldom in the cache. In this short loop the processor waits for many entries at once.
+    let entries = |(row, digits): (&[[Limbs; 2]; GENERATOR_MULTIPLES], &Digits)| -> [[Limbs; 2]; PLACES] {
+        std::array::from_fn(|place| row[digits.size(place).max(1) - 1])
+    };
+    let entries: Vec<_> = GENERATOR.iter().zip(&digits).map(entries).collect();
+    for (entries, digits) in entries.iter().zip(digits) {
+        let [x, y] = [0, 1].map(|half| Field::from_places(|place| entries[place][half]));
+        digits.add_to(total, Affine { x, y });
     }
 }

@@ -39,6 +39,11 @@ fn compare(lefts: [Limbs; PLACES], rights: [Limbs; PLACES]) {
     expect("product", left.times(&right), |left, right| left * right);
     expect("square", left.squared(), |left, _| left.square());
     expect("difference", left.minus(&right).carry(), |left, right| left - right);
+    let products = left.product(&right).doubled().doubled().and(left.square().doubled().doubled());
+    let long_sum = right.negated().doubled().doubled().doubled();
+    expect("eight products and a sum", products.plus(long_sum).reduce(), |left, right| {
+        (left * right + left.square()) * FieldElement::from_u64(4) - (right * FieldElement::from_u64(8))
+    });
     let eightfold = left.minus(&right).doubled().doubled().doubled().carry();
     expect("square of a long sum", eightfold.squared(), |left, right| {
         ((left - right) * FieldElement::from_u64(8)).square()
