@@ -4,7 +4,8 @@
 
 use std::{hint::black_box, time::Instant};
 
-use sb_signatures::{Claim, Finding, Secret, SignatureCode, all_hold, keccak};
+use ed25519_dalek::{Signer, SigningKey};
+use sb_signatures::{Claim, Finding, PreparedKey, Secret, SignatureCode, all_hold, keccak};
 
 fn best_us<T>(count: usize, work: impl Fn() -> T) -> f64 {
     let time = |_| {
@@ -15,7 +16,17 @@ fn best_us<T>(count: usize, work: impl Fn() -> T) -> f64 {
     (0..(4000 / count).clamp(10, 200)).map(time).min().unwrap_or_default().as_secs_f64() * 1e6 / count as f64
 }
 
+fn print_ed25519() {
+    let secret = SigningKey::from_bytes(&[1; 32]);
+    let (key, signature) = (secret.verifying_key(), secret.sign(&[2; 32]));
+    let prepared = PreparedKey::new(&key).expect("it is not weak");
+    let strict_us = best_us(1, || assert!(key.verify_strict(&[2; 32], &signature).is_ok()));
+    let prepared_us = best_us(1, || assert!(prepared.signed(&[2; 32], &signature.to_bytes())));
+    println!("Ed25519: {strict_us:.1} µs a check, and {prepared_us:.1} by a prepared key");
+}
+
 fn main() {
+    print_ed25519();
     let code = SignatureCode::new(true);
     let draw = |number: u32| {
         let half = keccak(number.to_le_bytes());

@@ -3,6 +3,7 @@
 //! Every hash is `keccak-asm`'s, and every no is `libsecp256k1`'s ([`Claim::recover`]). Where the processor has
 //! AVX-512 IFMA, our own *vector code* spares that library the work of saying yes, with one signature in each of a
 //! vector's eight *places*. Elsewhere, whoever is given keys as [`Hint`]s can confirm many together ([`all_hold`]).
+//! Groups sign with Ed25519, which is checked faster by a [`PreparedKey`].
 //!
 //! # Two yeses
 //!
@@ -42,6 +43,7 @@
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod batch;
+mod ed25519;
 #[cfg(test)]
 mod samples;
 mod scalar;
@@ -53,6 +55,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 #[cfg(target_arch = "x86_64")]
 use avx512::Vectors;
 pub use batch::{Batched, MIN_BATCH, all_hold};
+pub use ed25519::PreparedKey;
 use keccak_asm::Keccak256;
 use secp256k1::{
     Message, PublicKey, SECP256K1,
@@ -184,7 +187,8 @@ pub fn vector_calls() -> u64 {
 /// The standard harness cannot skip a test at run time, which is when the processor is known.
 #[cfg(test)]
 fn main() {
-    let trials: Vec<_> = batch::tests::all().into_iter().chain(two_yeses::tests::all()).collect();
+    let trials: Vec<_> =
+        [batch::tests::all(), ed25519::tests::all(), two_yeses::tests::all()].into_iter().flatten().collect();
     #[cfg(target_arch = "x86_64")]
     let trials = trials.into_iter().chain(avx512::tests::all()).collect();
     libtest_mimic::run(&libtest_mimic::Arguments::from_args(), trials).exit();

@@ -1,0 +1,3 @@
+# Cheaper signatures
+
+The vector code, and checks by groups' keys.
