@@ -3,6 +3,8 @@
 //! An empty disk shows itself. An old one looks intact, and only a witness can tell: a peer that
 //! kept running, or a node of another group that holds one of this group's marks.
 
+use std::mem;
+
 use sb_host::{Host, Point};
 
 use super::Consensus;
@@ -27,6 +29,8 @@ pub(super) struct LossDetector {
     /// The batch that records that the replica has made up for what it had forgotten.
     pub(super) restored_batch: BatchNumber,
     shown_since_ms: Option<u64>,
+    /// What the answers showed at the last look, and the most that any peer had said it held.
+    last_look: (Option<Loss>, Progress),
     announced: Option<Stoppage>,
 }
 
@@ -160,8 +164,9 @@ impl Consensus {
     pub(super) fn watch_for_loss(&mut self, host: &mut dyn Host) {
         let now_ms = host.uptime_ms();
         let loss = self.loss(now_ms);
+        let may_be_real = !self.moves_with_the_log(loss.clone()) && loss.is_some();
         self.loss_detector.shown_since_ms =
-            self.loss_detector.shown_since_ms.or(Some(now_ms)).filter(|_| loss.is_some());
+            self.loss_detector.shown_since_ms.or(Some(now_ms)).filter(|_| may_be_real);
         let has_lasted =
             self.loss_detector.shown_since_ms.is_some_and(|since_ms| now_ms >= since_ms + ANNOUNCE_AFTER_MS);
         let stoppage =
@@ -178,6 +183,19 @@ impl Consensus {
             }
             self.loss_detector.announced = stoppage;
         }
+    }
+
+    /// Late answers feign a loss for as long as the group commits. A majority that has really forgotten commits
+    /// nothing, and an entry that is really missing stays the same one.
+    fn moves_with_the_log(&mut self, loss: Option<Loss>) -> bool {
+        let held = self.peers.values().map(|peer| peer.held).max().unwrap_or_default();
+        let (last_loss, last_held) = mem::replace(&mut self.loss_detector.last_look, (loss.clone(), held));
+        last_held < held
+            && match loss {
+                Some(Loss::Forgotten { .. }) => true,
+                Some(Loss::Missing { .. }) => loss != last_loss,
+                _ => false,
+            }
     }
 
     pub(crate) fn stoppage(&self) -> Option<&Stoppage> {

@@ -407,3 +407,17 @@ fn a_replica_whose_admission_was_lost_unnoticed_asks_to_be_added_again_and_fetch
     world.assert_recovers();
     assert_eq!(world.status(3).waiting_for, None);
 }
+
+#[test]
+fn late_answers_of_a_group_that_goes_on_are_not_taken_for_a_loss() {
+    for_seeds(0..4, |seed| {
+        let mut world = World::running(seed, 5);
+        world.lags_ms.extend((0..3).map(|from| ((from, 4), 1_500)));
+        world.kill(4);
+        world.start(4);
+        world.run(5_000);
+        assert_eq!(world.reached(Point::StoppedForLoss), 0);
+        world.lags_ms.clear();
+        world.assert_recovers();
+    });
+}

@@ -36,6 +36,8 @@ pub(crate) struct World {
     pub(crate) weather: Weather,
     /// Links that lose everything, from one node to another.
     pub(crate) cuts: BTreeSet<(u16, u16)>,
+    /// Links on which everything is late, and by how much.
+    pub(crate) lags_ms: BTreeMap<(u16, u16), u64>,
     /// How often every replica is asked to propose and to read. `None` leaves the group idle.
     pub(crate) load_every_ms: Option<u64>,
     /// The last message of each length, as material for garbling.
@@ -75,6 +77,7 @@ impl World {
             history: History::default(),
             weather: Weather::default(),
             cuts: BTreeSet::new(),
+            lags_ms: BTreeMap::new(),
             load_every_ms: Some(20),
             specimens: BTreeMap::new(),
             messages: 0,
@@ -372,6 +375,7 @@ impl World {
             if self.cuts.contains(&(from, to.number)) || self.below(100) < loss_percent {
                 continue;
             }
+            let own_delay_ms = own_delay_ms + self.lags_ms.get(&(from, to.number)).unwrap_or(&0);
             let straggle_ms = (self.below(100) < self.weather.repeat_percent).then(|| self.below(45).pow(2));
             for extra_ms in [Some(0), straggle_ms].into_iter().flatten() {
                 let delay_ms = 1 + own_delay_ms + self.below(self.weather.jitter_ms + 1) + extra_ms;
