@@ -343,9 +343,9 @@ def reads(history):
             ask, value = call["params"], call["result"]["value"]
             yield call, history.replays[ask["ledger"]], as_sale(value) if isinstance(value, dict) else value, partial(expected, ask=ask)
     for call in history.answered["sb_getSeat"]:
-        ask, value = call["params"], call["result"]["value"]
-        first, last = history.slots_between(ask["ledger"], call["start"], call["end"])
-        yield call, history.replays[ask["ledger"]], value, partial(seat_of, ask=ask, slot=first if "until" in (value or {}) else last)
+        ask, height = call["params"], call["result"]["asOf"]["height"]
+        slot = max((block["seal"]["header"]["slot"] for block in history.chains[ask["ledger"]][height - 1:height]), default=0)
+        yield call, history.replays[ask["ledger"]], call["result"]["value"], partial(seat_of, ask=ask, slot=slot)
 
 
 def writes_that_give(value, replay, compute, positions): return {written for written, result in replay.states(compute, *positions).items() if result == value}
