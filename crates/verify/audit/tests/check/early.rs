@@ -1,7 +1,7 @@
 //! With rounds, a single may be told while the block before its own is open.
 
 use sb_audit::{Answer, Promise, Seen};
-use sb_protocol::{AsOf, Failure, Reason, Status, Step};
+use sb_protocol::{AsOf, Failure, Genesis, Reason, Status, Step, action};
 
 use crate::{
     excuses::keeps,
@@ -77,4 +77,56 @@ fn a_failure_must_be_true_both_in_the_chain_and_with_the_singles_that_were_told(
         "the chain has Bob's debit after a part that was sent later"
     );
     assert!(!is_believed(2250, vec![pay(Cat, Shop, 151)]), "a single fails only after those that were told");
+}
+
+/// Whether the audit is content if a `single` of block 3 is told at 2,200 ms, and `other` is sent at `sent_ms` and lands in
+/// the block of `slot`, before that single.
+fn may_overtake(single: Vec<Step>, other: Vec<Step>, sent_ms: u64, slot: u64) -> bool {
+    let mut story = Story::new();
+    story.setting.allowances.has_rounds = true;
+    story.alter_header = |header| header.sealed_at_ms += 950;
+    for (steps, sent_ms, slot, told_ms) in [(other, sent_ms, slot, 2500), (single, 2100, 3, 2200)] {
+        let id = story.send(sent_ms, steps, Answer::Acknowledged);
+        story.place(id, slot, None);
+        story.see(told_ms, Seen::Status(id, applied(id, slot)));
+    }
+    story.verdict().violations.is_empty()
+}
+
+#[test]
+fn a_purchase_does_not_overtake_the_end_of_its_sale_once_that_was_told() {
+    let close = || vec![Step { asset: OPERA, ..Step::new(TICKETS, action::CLOSE_SALE, Shop.address()) }];
+    assert!(may_overtake(close(), checkout(Ann, 1), 2150, 2));
+    assert!(!may_overtake(close(), checkout(Ann, 1), 2400, 2));
+    assert!(may_overtake(close(), checkout(Ann, 0), 2400, 2), "that is another event");
+}
+
+#[test]
+fn a_part_does_not_use_what_a_told_single_has_taken_even_if_it_gives_it_back() {
+    let is_believed = |amount| {
+        let single = vec![pay(Cat, Shop, 60)];
+        may_overtake(single, vec![pay(Cat, Cat, amount), points(Cat)], 2400, 2)
+    };
+    assert!(is_believed(40) && !is_believed(41));
+}
+
+#[test]
+fn a_told_single_does_not_undo_the_price_that_a_later_bundle_sets() {
+    let list = |price| Step {
+        asset: Genesis::COLLECTIBLE,
+        amount: 1,
+        price,
+        accepts: vec![PAY],
+        ..Step::new(MARKET, action::LIST, Ann.address())
+    };
+    let is_believed =
+        |price, sent_ms| may_overtake(vec![list(20)], vec![list(price), points(Ann)], sent_ms, 2);
+    assert!(is_believed(20, 2400) && is_believed(25, 2150));
+    assert!(!is_believed(25, 2400));
+}
+
+#[test]
+fn a_single_does_not_overtake_one_that_was_told() {
+    let is_believed = |sent_ms| may_overtake(vec![pay(Ann, Shop, 1)], vec![pay(Bob, Shop, 1)], sent_ms, 3);
+    assert!(is_believed(2150) && !is_believed(2400));
 }
