@@ -210,9 +210,7 @@ fn without_rounds_a_far_ledgers_leader_with_another_rule_shows_no_base_that_fail
     top_up_on_an_odd_leader(0);
 }
 
-// Known issue: no follower confirms what a leader foresees of its saved singles. Journal: journal/rounds-in-the-simulator.md.
 #[test]
-#[should_panic(expected = "InsufficientFunds")]
 fn a_far_ledgers_leader_with_another_rule_foresees_nothing_that_fails_a_good_bundle() {
     top_up_on_an_odd_leader(Story::ROUND_MS);
 }

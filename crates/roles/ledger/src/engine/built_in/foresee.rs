@@ -1,6 +1,7 @@
 //! Tries the saved singles ahead of their cut, and keeps only what they may change.
 
 use sb_execution::{CellView, Effect, Key, Keys, Range, State, Verdict, run_single_on_keys};
+use sb_group::Change;
 use sb_protocol::CheckedBundle;
 
 use super::{RulesEngine, WARM_BATCH};
@@ -40,6 +41,25 @@ impl RulesEngine {
             for (single, keys) in batch.iter().zip(prepared.parts()) {
                 self.foresee_single(single, keys, ahead);
             }
+        }
+    }
+
+    pub(super) fn compare_trials(&self, change: &mut Change, singles: &[&CheckedBundle]) {
+        for batch in singles.chunks(WARM_BATCH) {
+            let prepared = self.prepare(batch.iter().copied());
+            let effects = batch.iter().zip(prepared.parts()).map(|(single, keys)| {
+                match run_single_on_keys(
+                    &*self.rules,
+                    &single.bundle,
+                    self.ledger,
+                    &AtBest(&self.state),
+                    keys,
+                ) {
+                    Verdict::Yes(effects) => Some(effects),
+                    Verdict::No(_) | Verdict::Depends(_) => None,
+                }
+            });
+            change.compare(&Vec::from_iter(effects));
         }
     }
 
