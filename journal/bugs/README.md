@@ -299,3 +299,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A leader that was held up for 140 ms was deposed for a bad link](a-burst-of-pongs-looked-like-loss.md)
 - [A restarted gateway's first calls showed no marks](a-restarted-gateways-first-calls-showed-no-marks.md)
 - [Rounds through relays missed slot after slot](rounds-through-relays.md)
+- [A cart that had ended kept its seat after an outage](an-ended-cart-kept-its-seat.md)
