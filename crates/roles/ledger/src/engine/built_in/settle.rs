@@ -30,6 +30,7 @@ impl RulesEngine {
                 part.decision = if is_committed { Decision::Committed } else { Decision::Void };
                 if is_committed {
                     self.state.values.apply(store, &bundle.id, &part.effects);
+                    self.state.traces.note_landed(&part.effects);
                 }
             }
         }

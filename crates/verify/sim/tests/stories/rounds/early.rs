@@ -1,11 +1,16 @@
 //! Singles that run before their cut, and the parts that the chain replays before them. Journal: journal/early-singles.md.
 
 use sb_client::api::{GetHead, GetPlaceProof, GetReceipt};
-use sb_protocol::{BundleId, Failure, Reason, Status, Step, action};
+use sb_protocol::{
+    BundleId, Failure, Genesis, Name, Reason, Status, Step,
+    action::{self, kind},
+};
 use sb_sim::Story;
 
-use super::{BALANCE, PROMPT_MS, Scene};
-use crate::{BUILDER, CASH, FEES, SHOP};
+use super::{BALANCE, PROMPT_MS, Scene, USERS};
+use crate::{BUILDER, CASH, FEES, GIG, SHOP, THREE_LEDGERS, TICKETS, genesis};
+
+const MARKET: Name = Name::new("marketplace-0");
 
 const NO_CASH: Status =
     Status::Failed(Failure { reason: Reason::InsufficientFunds, step: Some(1), ledger: Some(CASH) });
@@ -21,7 +26,25 @@ fn governing(action: sb_protocol::Name, change: impl FnOnce(&mut Step)) -> Step 
     step
 }
 
+/// User 1 lists one item.
+fn list(price: u64) -> Step {
+    let step = Step::new(MARKET, action::LIST, Story::user(1).address());
+    Step { asset: Genesis::COLLECTIBLE, amount: 1, price, accepts: vec![FEES], ..step }
+}
+
 impl Scene {
+    fn with_a_market() -> Self {
+        Self::on(0, Story::network(&[(kind::PAYMENTS, 0), (kind::PAYMENTS, 1), (kind::MARKETPLACE, 0)]))
+    }
+
+    /// User 2 buys one of those, and pays `price`.
+    fn buy_listed(&mut self, price: u64) -> BundleId {
+        let [seller, buyer] = [1, 2].map(|user| Story::user(user).address());
+        let step = Step::new(MARKET, action::BUY_ITEM, buyer);
+        let item = Step { to: seller, asset: Genesis::COLLECTIBLE, amount: 1, payment: 1, ..step };
+        self.post(2, vec![Step::transfer(FEES, buyer, seller, price), item])
+    }
+
     /// Sends a single that must be final at once, and returns its height.
     #[track_caller]
     fn runs_early(&mut self, user: u64, steps: Vec<Step>) -> u64 {
@@ -29,7 +52,7 @@ impl Scene {
         self.applied_within(id, PROMPT_MS)
     }
 
-    /// Sends a bundle with this `step` on cash, and a small fee.
+    /// Sends a bundle with this `step`, and a small fee.
     fn with_fee(&mut self, user: u64, step: Step) -> BundleId {
         self.post(user, vec![step, Step::transfer(FEES, Story::user(user).address(), SHOP, 1)])
     }
@@ -125,6 +148,37 @@ fn a_part_does_not_change_a_cell_that_an_early_single_has_read() {
     scene.audit();
 }
 
+#[test]
+fn a_part_writes_at_once_what_an_early_single_has_written_unread_and_the_chain_then_has_it() {
+    let mut scene = Scene::with_a_market();
+    scene.runs_early(1, vec![list(20)]);
+    let again = scene.with_fee(1, list(20));
+    scene.applied_within(again, PROMPT_MS);
+    let first = scene.buy_listed(20);
+    scene.applied_within(first, PROMPT_MS);
+    // The chain has no listing now until the single's.
+    let second = scene.buy_listed(20);
+    assert!(matches!(scene.outcome_at_the_cut(second), Status::Applied { .. }));
+    scene.audit();
+}
+
+#[test]
+fn a_part_that_writes_something_else_comes_after_the_early_single_even_if_that_changed_nothing() {
+    for was_listed in [false, true] {
+        let mut scene = Scene::with_a_market();
+        if was_listed {
+            scene.runs_early(1, vec![list(20)]);
+            scene.story.wait_until_slot_age(100);
+        }
+        scene.runs_early(1, vec![list(20)]);
+        let dearer = scene.with_fee(1, list(25));
+        assert!(matches!(scene.outcome_at_the_cut(dearer), Status::Applied { .. }));
+        let sale = scene.buy_listed(25);
+        scene.applied_within(sale, PROMPT_MS);
+        scene.audit();
+    }
+}
+
 /// Every early single relies on the cap, and here one comes right behind each cut.
 #[test]
 fn a_part_that_early_singles_have_held_up_goes_first_after_the_cut() {
@@ -186,6 +240,43 @@ fn an_early_single_keeps_its_place_through_an_outage_that_outlasts_its_life() {
     scene.applied_within(bundle, 5000);
     assert_eq!(scene.block(CASH, height).own[0].id, id);
     scene.audit();
+}
+
+/// The second reservation dates their block back to before the first one ends. That happens during the outage, and only
+/// then are its seats asked for.
+#[test]
+fn a_block_that_is_dated_back_turns_nobody_away_from_a_cart_that_has_ended() {
+    for seed in 0..4 {
+        let [organizer, buyer] = [0, 2].map(|user| Story::user(user).address());
+        let mut genesis = genesis(USERS, BALANCE);
+        genesis.events[0].organizer = organizer;
+        let mut scene = Scene::founded(seed, Story::network(&THREE_LEDGERS), genesis);
+        let reserve = |user, seat, amount| {
+            let step = Step::new(TICKETS, action::RESERVE_SEATS, organizer);
+            vec![Step { to: Story::user(user).address(), asset: GIG, seat, amount, ..step }]
+        };
+        for (life_s, steps) in [(5, reserve(1, 1, 2)), (3, reserve(1, 3, 1))] {
+            let signed = scene.story.sign(&Story::user(0), life_s, steps);
+            let id = scene.auditor.post(&mut scene.story, signed);
+            scene.sent.push(id);
+            scene.applied_within(id, PROMPT_MS);
+        }
+        let replicas = scene.story.members(TICKETS);
+        replicas.iter().for_each(|&id| scene.story.kill(id));
+        scene.story.wait_ms(8000 + 250 * seed);
+        let seat = Step { seat: 2, ..Step::buy_ticket(TICKETS, buyer, GIG, 1, 1) };
+        let bundle = scene.post(2, vec![Step::transfer(CASH, buyer, organizer, 1), seat]);
+        replicas.iter().for_each(|&id| scene.story.boot(id));
+        let singles = Vec::from_iter((0..100).map(|_| {
+            scene.story.wait_ms(10);
+            scene.post(0, reserve(3, 1, 1))
+        }));
+        for id in [bundle].into_iter().chain(singles) {
+            let status = scene.outcome_within(id, 5000);
+            assert!(matches!(status, Status::Applied { .. }), "seed {seed}, {id}: {status:?}");
+        }
+        scene.audit();
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod steps;
 
 use sb_client::api::{GetBlock, GetHead, GetPart, GetReceipt};
 use sb_ledger::StandardPolicy;
-use sb_protocol::{Block, BundleId, Name, Network, PartStatus, Status, Step};
+use sb_protocol::{Block, BundleId, Genesis, Name, Network, PartStatus, Status, Step};
 use sb_sim::{Auditor, Story};
 
 use crate::{CASH, FEES, SHOP, THREE_LEDGERS, genesis};
@@ -31,9 +31,13 @@ impl Scene {
         Self::on(seed, Story::network(&THREE_LEDGERS))
     }
 
-    /// Returns 100 ms into a slot.
     fn on(seed: u64, network: Network) -> Self {
-        let mut story = Story::start_with_rounds(seed, network, genesis(USERS, BALANCE), ROUND_MS);
+        Self::founded(seed, network, genesis(USERS, BALANCE))
+    }
+
+    /// Returns 100 ms into a slot.
+    fn founded(seed: u64, network: Network, genesis: Genesis) -> Self {
+        let mut story = Story::start_with_rounds(seed, network, genesis, ROUND_MS);
         story.wait_until_slot_age(100);
         Self { story, auditor: Auditor::default(), sent: Vec::new() }
     }

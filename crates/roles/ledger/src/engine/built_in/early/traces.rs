@@ -14,8 +14,17 @@ use crate::{engine::EarlyShown, state::IndexMap};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Traces {
     counters: IndexMap<Key, Swing>,
-    /// Each that they have read or written, with its value before the first of them.
-    cells: IndexMap<Key, Bytes>,
+    cells: IndexMap<Key, UsedCell>,
+}
+
+/// A cell that the singles have read or written.
+#[derive(Clone, Serialize, Deserialize)]
+struct UsedCell {
+    /// What the chain has before the first of them.
+    before: Bytes,
+    /// Whether they have read that. If not, the first has written over it, and succeeds whatever a part leaves there.
+    is_relied_on: bool,
+    is_written: bool,
 }
 
 /// How a counter has moved. Parts shift all of its way alike, so this is relative to its present value.
@@ -50,7 +59,21 @@ impl Traces {
                 (*below, *above) = (below.saturating_add_signed(delta), above.saturating_add_signed(-delta));
                 (*net, *is_capped) = (*net + delta, *is_capped || capped.contains(key));
             } else {
-                self.cells.entry(*key).or_insert_with(|| values.cell(key).value);
+                let is_read = *effect == Effect::Read;
+                let first_use =
+                    || UsedCell { before: values.cell(key).value, is_relied_on: is_read, is_written: false };
+                self.cells.entry(*key).or_insert_with(first_use).is_written |= !is_read;
+            }
+        }
+    }
+
+    /// Call it for each part that lands. The chain has its writes before the singles.
+    pub(crate) fn note_landed(&mut self, effects: &Effects) {
+        for (key, effect) in effects {
+            if let Effect::Write(value) = effect
+                && let Some(cell) = self.cells.get_mut(key)
+            {
+                cell.before = value.clone();
             }
         }
     }
@@ -109,7 +132,7 @@ impl<S: SizedState> State for Traced<'_, S> {
     fn cell(&self, key: &Key) -> CellView {
         let mut cell = self.present.cell(key);
         let is_undone = self.shown == EarlyShown::Undone;
-        let Some(before) = self.traces.cells.get(key).filter(|_| !Bug::PartsIgnoreEarlyCells.is_planted())
+        let Some(used) = self.traces.cells.get(key).filter(|_| !Bug::PartsIgnoreEarlyCells.is_planted())
         else {
             cell.open_read |= !is_undone && *key == Authority::cap() && !self.traces.is_empty();
             return cell;
@@ -118,10 +141,12 @@ impl<S: SizedState> State for Traced<'_, S> {
         let left =
             |listed| self.traces.over_counter(&listed, self.settled().counter(&listed), EarlyShown::Undone);
         let is_gone = Marketplace::counter_of(key).is_some_and(|listed| left(listed).high == 0);
-        let present = std::mem::replace(&mut cell.value, if is_gone { Bytes::new() } else { before.clone() });
+        let present =
+            std::mem::replace(&mut cell.value, if is_gone { Bytes::new() } else { used.before.clone() });
         if !is_undone {
-            cell.open_read = true;
-            if present != cell.value {
+            cell.open_read |= used.is_relied_on;
+            // A part may write only what the singles have left, since they would undo anything else.
+            if used.is_written {
                 cell.open_write = Some(present);
             }
         }
