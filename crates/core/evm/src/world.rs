@@ -23,6 +23,13 @@ pub trait World {
     fn block_hash(&self, number: u64) -> B256;
     /// The size that the cap bounds: see [`ACCOUNT_BYTES`] and [`SLOT_BYTES`].
     fn state_bytes(&self) -> u64;
+    /// Makes it quicker to look up these accounts and slots. It pays for some dozens at a time.
+    fn warm(
+        &self,
+        _accounts: &mut dyn Iterator<Item = Address>,
+        _slots: &mut dyn Iterator<Item = (Address, U256)>,
+    ) {
+    }
 }
 
 /// An account without its storage.
@@ -50,12 +57,18 @@ impl Account {
 
     /// Each of its fields as a key and a word.
     pub(crate) fn words(&self, address: Address) -> [(Key, U256); 3] {
-        let code = if self.code_hash == KECCAK256_EMPTY { U256::ZERO } else { self.code_hash.into() };
-        [
-            (Key::Balance(address), self.balance),
-            (Key::Nonce(address), U256::from(self.nonce)),
-            (Key::Code(address), code),
-        ]
+        [Key::Balance(address), Key::Nonce(address), Key::Code(address)].map(|key| (key, self.word(&key)))
+    }
+
+    /// The field that `key` names.
+    pub(crate) fn word(&self, key: &Key) -> U256 {
+        match key {
+            Key::Balance(_) => self.balance,
+            Key::Nonce(_) => U256::from(self.nonce),
+            Key::Code(_) if self.code_hash == KECCAK256_EMPTY => U256::ZERO,
+            Key::Code(_) => self.code_hash.into(),
+            Key::Slot(..) => unreachable!("a slot is no field of an account"),
+        }
     }
 
     /// Sets the field that `key` names.

@@ -153,6 +153,10 @@ pub enum Bug {
     EvmColumnCoversOneMore,
     /// Others may touch a slot in which a part leaves a value that varies.
     EvmNeverSole,
+    /// A run is replayed on a state in which it would log other words.
+    EvmReplayedLogVaries,
+    /// A run is replayed on a state in which it would use other gas.
+    EvmReplayedGasVaries,
     /// A transaction may touch a row that is reserved.
     EvmTouchReservedRow,
     /// A hold keeps only the newest claim's range.
@@ -260,7 +264,7 @@ impl Bug {
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.
-    pub const IN_EVM_GUARDS: [Self; 30] = [
+    pub const IN_EVM_GUARDS: [Self; 32] = [
         Self::EvmMinusAsPlus,
         Self::EvmTwoWaysToOneKey,
         Self::EvmTornWordIsPlain,
@@ -272,6 +276,8 @@ impl Bug {
         Self::EvmRevertKeepsTags,
         Self::EvmColumnCoversOneMore,
         Self::EvmNeverSole,
+        Self::EvmReplayedLogVaries,
+        Self::EvmReplayedGasVaries,
         Self::EvmTouchReservedRow,
         Self::EvmForgetOlderRanges,
         Self::EvmCounterFalls,

@@ -161,6 +161,12 @@ pub trait Process {
 
     /// Does all that is due. Returns the uptime at which to be called again if nothing arrives.
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal>;
+
+    /// Does a little work that makes a later turn shorter, and says whether there is more. A host may call it between
+    /// turns, or never.
+    fn work_ahead(&mut self) -> bool {
+        false
+    }
 }
 
 /// The room on a node's disk.

@@ -160,6 +160,10 @@ impl Engine for EvmEngine {
         landings
     }
 
+    fn rehearse(&self, singles: &mut dyn Iterator<Item = &CheckedBundle>) -> usize {
+        self.evm.rehearse(&self.present(), self.next_block(), singles)
+    }
+
     fn begin_batch(&mut self, link: LinkAt) {
         // A replica may have restarted since the cut.
         self.evm.set_time_stale(
@@ -281,8 +285,14 @@ impl Engine for EvmEngine {
     }
 
     fn tells_of_state(&self, answer: &[u8]) -> bool {
-        use sb_eth::Answer::{Code, Ran, Simulated, SimulatedWithCause, Word};
-        matches!(wire::decode(answer), Ok(Word(_) | Code(_) | Ran(_) | Simulated(_) | SimulatedWithCause(..)))
+        use sb_eth::Answer::{Code, Ran, Simulated, SimulatedWithCause, UsedNonces, Word};
+        match wire::decode(answer) {
+            // If none is used, gateways do nothing.
+            Ok(UsedNonces(places)) => !places.is_empty(),
+            answer => {
+                matches!(answer, Ok(Word(_) | Code(_) | Ran(_) | Simulated(_) | SimulatedWithCause(..)))
+            }
+        }
     }
 
     fn denial(&self, question: &[u8]) -> Option<bytes::Bytes> {

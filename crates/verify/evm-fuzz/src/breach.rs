@@ -32,6 +32,8 @@ pub enum Breach {
     CheckMisleads,
     #[error("a replica that has restarted answers otherwise than one that has not")]
     RestartChangesAnswer,
+    #[error("a replica that has rehearsed answers or promises otherwise than one that has not")]
+    ReplayChangesAnswer,
     #[error("the open parts would not be admitted again")]
     ClaimsDoNotHold,
 }

@@ -2,6 +2,7 @@
 
 mod parts;
 mod reads;
+mod rehearsals;
 mod reverts;
 mod sharing;
 mod singles;
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::Address;
 pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
+use rehearsals::Rehearsals;
 pub use reverts::{MAX_REVERTS, MAX_REVERTS_PER_SENDER, Reverts};
 use sb_eth::{BlockTime, Settings, StepForm, authority};
 use sb_protocol::{Bundle, BundleId, Intact, Name, format::since, sabotage::Bug};
@@ -102,6 +104,7 @@ pub struct Evm {
     holds: Holds,
     reverts: Reverts,
     spent: SpentFuel,
+    rehearsals: Rehearsals,
 }
 
 impl Evm {
@@ -113,6 +116,7 @@ impl Evm {
             holds: Holds::default(),
             reverts: Reverts::default(),
             spent: SpentFuel::default(),
+            rehearsals: Rehearsals::default(),
         }
     }
 

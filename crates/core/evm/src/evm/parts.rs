@@ -1,5 +1,6 @@
 //! A part's life: it is checked for a builder, held, and at last settled.
 
+use alloy_primitives::Address;
 use sb_eth::{BlockTime, Executed, to_eth};
 use sb_protocol::{Bundle, CheckedBundle, format::since, sabotage::Bug};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,9 @@ use crate::{
     machine::{
         Machine, Stop,
         fuel::{Ration, SHARED_BY_PARTS, Tank},
+        loggers_of,
+        rehearsal::Rehearsal,
+        state::Seen,
         transaction::Transaction,
     },
 };
@@ -62,7 +66,7 @@ pub struct Settled {
 
 /// A part's run on the settled state. It does not depend on any holds.
 enum Trial {
-    Succeeded { claims: Claims, ration: Ration },
+    Succeeded { claims: Claims, ration: Ration, loggers: Vec<Address> },
     Stopped { stop: Stop, reads: Vec<Key> },
     IsOpenAlready,
 }
@@ -72,10 +76,10 @@ impl Trial {
         if let Self::Succeeded { claims, .. } = self { Some(claims) } else { None }
     }
 
-    /// The claims and the part's ration of fuel, or else the verdict.
-    fn into_claims(self, holds: Layers) -> Result<(Claims, Ration), Verdict> {
+    /// The claims, the part's ration of fuel and the contracts that log, or else the verdict.
+    fn into_claims(self, holds: Layers) -> Result<(Claims, Ration, Vec<Address>), Verdict> {
         match self {
-            Self::Succeeded { claims, ration } => Ok((claims, ration)),
+            Self::Succeeded { claims, ration, loggers } => Ok((claims, ration, loggers)),
             Self::Stopped { stop, reads } => Err(verdict_on_stop(stop, &reads, holds)),
             Self::IsOpenAlready => Err(Verdict::Depends),
         }
@@ -99,7 +103,7 @@ impl Evm {
         for place in order::of_check(&claims, block.number) {
             let holds = Layers(&[&line, &self.holds]);
             let tried = trials[place].take().expect("each place comes once").into_claims(holds);
-            match tried.and_then(|(claims, ration)| {
+            match tried.and_then(|(claims, ration, _)| {
                 fit(holds, &claims, machine.state(), ration, &mut room.fuel.budget)
             }) {
                 Ok(fit) => line.hold(fit),
@@ -115,7 +119,7 @@ impl Evm {
         let mut room = self.room(SHARED_BY_PARTS, usize::MAX);
         let holds = Layers(&[&self.holds]);
         let mut try_alone = |part: &CheckedBundle| {
-            let (claims, ration) = self.try_part(&mut machine, part, &mut room).into_claims(holds)?;
+            let (claims, ration, _) = self.try_part(&mut machine, part, &mut room).into_claims(holds)?;
             fit(holds, &claims, machine.state(), ration, &mut room.fuel.budget)
         };
         parts.iter().map(|part| try_alone(part).err().unwrap_or(Verdict::Yes)).collect()
@@ -129,15 +133,19 @@ impl Evm {
         // reserved cost nothing. Their number has a bound of its own.
         let mut fuel_in_vain = 0;
         let mut verdicts = Vec::with_capacity(parts.len());
+        let kept = self.rehearsals.under(&self.config);
+        Rehearsal::warm(world, parts.iter().filter_map(|part| kept.get(&part.id)));
+        drop(kept);
         for part in parts {
             let (holds, shared_before) = (Layers(&[&self.holds]), room.fuel.budget.shared);
             let mut tank = Tank::new(if fuel_in_vain < FUEL_FOR_ROWS_IN_VAIN { u64::MAX } else { 0 });
             let tried = self.try_part(&mut machine, part, &mut room).into_claims(holds);
-            match tried.and_then(|(claims, _)| Ok((holds.fit(&claims, machine.state(), &mut tank)?, claims)))
-            {
-                Ok((fit, claims)) => {
+            match tried.and_then(|(claims, _, loggers)| {
+                Ok((holds.fit(&claims, machine.state(), &mut tank)?, claims, loggers))
+            }) {
+                Ok((fit, claims, loggers)) => {
                     self.holds.hold(fit);
-                    let (shared_fuel, loggers) = (shared_before - room.fuel.budget.shared, machine.loggers());
+                    let shared_fuel = shared_before - room.fuel.budget.shared;
                     self.open.insert(
                         part.id,
                         Held { id: part.id, block, shared_fuel, claims: claims.into(), loggers },
@@ -157,6 +165,8 @@ impl Evm {
     pub fn settle(&mut self, world: &dyn World, parts: &[Decided]) -> Settled {
         let (mut machine, mut settled) =
             (Machine::new(&self.config, world, BlockTime::default()), Settled::default());
+        let mut kept = self.rehearsals.under(&self.config);
+        Rehearsal::warm(world, parts.iter().filter_map(|part| kept.get(&part.bundle.id)));
         for &Decided { bundle, is_committed } in parts {
             let held = self.open.remove(&bundle.id).expect("a part that is settled was held");
             let Held { block, shared_fuel, .. } = held;
@@ -171,6 +181,12 @@ impl Evm {
                 } else {
                     block
                 });
+                if let Some(rehearsal) = kept.take(&bundle.id).filter(|it| machine.replay_promised(it)) {
+                    kept.count_replay();
+                    machine.state_mut().land();
+                    settled.landed.extend(rehearsal.executed);
+                    continue;
+                }
                 let part =
                     Transaction::of_part(&bundle.bundle, &self.config).expect("it ran when it was held");
                 match machine.run_promised(&part) {
@@ -223,12 +239,13 @@ impl Evm {
         bundle: &Bundle,
         part: &Transaction,
         fuel: &mut Sharing,
-    ) -> Result<Claims, Stop> {
+    ) -> Result<(Claims, Option<Seen>), Stop> {
         let targets: Vec<_> = match self.config.has_first_rules() {
             true => bundle.steps.iter().map(|step| to_eth(step.to)).collect(),
             false => part.targets().collect(),
         };
-        let (result, taken) = fuel.lend(targets.into_iter(), |budget| machine.track(part, budget));
+        let (result, taken) =
+            fuel.lend(targets.into_iter(), |budget| machine.rehearse(part, Seen::default(), budget));
         match (&result, self.config.has_first_rules()) {
             (Err(_), false) => fuel.note_failure(machine, part, taken),
             (Err(Stop::Failed(Rejection { step, .. })), true) => {
@@ -243,18 +260,38 @@ impl Evm {
         if self.open.contains_key(&part.id) {
             return Trial::IsOpenAlready;
         }
-        match Transaction::of_part(&part.bundle, &self.config) {
-            Err(rejection) => Trial::Stopped { stop: Stop::Failed(rejection), reads: Vec::new() },
-            Ok(transaction) => match self.track(machine, &part.bundle, &transaction, &mut room.fuel) {
-                Ok(claims) if claims.words.len() > room.claims => {
-                    Trial::Stopped { stop: Stop::OutOfFuel, reads: Vec::new() }
-                }
-                Ok(claims) => {
-                    room.claims -= claims.words.len();
-                    Trial::Succeeded { claims, ration: transaction.ration(1) }
-                }
-                Err(stop) => Trial::Stopped { stop, reads: machine.state().reads.clone() },
-            },
+        let trial = self.replay_or_run(machine, part, &mut room.fuel);
+        match room.claims.checked_sub(trial.claims().map_or(0, |claims| claims.words.len())) {
+            Some(left) => {
+                room.claims = left;
+                trial
+            }
+            None => Trial::Stopped { stop: Stop::OutOfFuel, reads: Vec::new() },
         }
+    }
+
+    fn replay_or_run(&self, machine: &mut Machine, part: &CheckedBundle, fuel: &mut Sharing) -> Trial {
+        let mut kept = self.rehearsals.under(&self.config);
+        if let Some(rehearsal) = kept.get(&part.id).filter(|it| machine.replay(it)) {
+            let loggers = loggers_of(rehearsal.executed.iter().flat_map(|step| &step.logs));
+            let trial =
+                Trial::Succeeded { claims: rehearsal.claims.clone(), ration: rehearsal.ration, loggers };
+            kept.count_replay();
+            return trial;
+        }
+        let transaction = match Transaction::of_part(&part.bundle, &self.config) {
+            Ok(transaction) => transaction,
+            Err(rejection) => return Trial::Stopped { stop: Stop::Failed(rejection), reads: Vec::new() },
+        };
+        let (claims, seen) = match self.track(machine, &part.bundle, &transaction, fuel) {
+            Ok(tracked) => tracked,
+            Err(stop) => return Trial::Stopped { stop, reads: machine.state().reads.clone() },
+        };
+        let (ration, loggers) = (transaction.ration(1), machine.loggers());
+        if let Some(seen) = seen.filter(|_| kept.has_room()) {
+            let rehearsal = machine.keep(part, transaction, claims.clone(), seen);
+            kept.add(part.id, part.bundle.weight_on(self.config.ledger), rehearsal);
+        }
+        Trial::Succeeded { claims, ration, loggers }
     }
 }

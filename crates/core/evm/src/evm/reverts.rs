@@ -34,8 +34,9 @@ struct Revert {
 impl Reverts {
     /// Whether `single` wraps one of them.
     pub(super) fn has(&self, single: &Bundle) -> bool {
-        let of_sender =
-            raw_in(single).and_then(|(sender, bytes)| Some((self.by_sender.get(&sender)?, bytes)));
+        // As a rule there are none, and then the single need not be fetched from memory.
+        let raw = Some(single).filter(|_| !self.by_sender.is_empty()).and_then(raw_in);
+        let of_sender = raw.and_then(|(sender, bytes)| Some((self.by_sender.get(&sender)?, bytes)));
         of_sender.is_some_and(|(of_sender, bytes)| {
             let hash = keccak256(bytes);
             of_sender.iter().any(|revert| revert.hash == hash)

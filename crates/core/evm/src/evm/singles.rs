@@ -6,17 +6,21 @@ use alloy_primitives::Address;
 use sb_eth::{BlockTime, Executed};
 use sb_protocol::{CheckedBundle, format::since, sabotage::Bug};
 
-use super::{Evm, fit, holds_of, sharing::Sharing, verdict_on_stop};
+use super::{Evm, Reverts, fit, holds_of, sharing::Sharing, verdict_on_stop};
 use crate::{
     Changes, Claims, Fault, Rejection, Verdict, World,
     guards::holds::{Fit, Holds, Layers},
     machine::{
         Machine, Stop,
-        fuel::{Budget, SHARED_BY_SINGLES},
+        fuel::{Budget, SHARED_BY_SINGLES, Tank},
+        rehearsal::Rehearsal,
         state::State,
-        transaction::{Form, Transaction},
+        transaction::Transaction,
     },
 };
+
+/// The keys of so many singles are fetched from memory together.
+const WARM_BATCH: usize = 32;
 
 /// What came of a cut.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -58,8 +62,32 @@ impl Evm {
         let mut line: Vec<usize> = (0..singles.len()).rev().collect();
         // Singles that meet holds come in crowds, and a tracked run costs less than a plain one and a tracked one.
         let mut last_met_holds = false;
+        let mut kept = self.rehearsals.under(&self.config);
+        let mut rehearsals = Vec::from_iter(singles.iter().map(|single| kept.take(&single.id)));
+        kept.clear();
+        machine.state_mut().reserve(singles.len());
         while let Some(place) = line.pop() {
             let bundle = singles[place];
+            if place.is_multiple_of(WARM_BATCH) {
+                Rehearsal::warm(world, rehearsals[place..].iter().take(WARM_BATCH).flatten());
+            }
+            if let Some(rehearsal) = rehearsals[place].as_mut()
+                && !self.reverts.has(&bundle.bundle)
+                && let Some(beside) = admit_rehearsed(&mut machine, &self.holds, rehearsal)
+            {
+                kept.count_replay();
+                last_met_holds = beside.is_some();
+                beside
+                    .into_iter()
+                    .for_each(|fit| self.holds.make_way(fit, &rehearsal.claims, machine.state()));
+                machine.state_mut().land();
+                landed.append(&mut rehearsal.executed);
+                verdicts[place] = Verdict::Yes;
+                order.push(place);
+                let turn = rehearsal.nonce.map(|(sender, nonce)| Turn { sender, nonce });
+                pass_turn(turn, &mut self.reverts, &mut early, &mut line);
+                continue;
+            }
             let transaction = match self.transaction_of(&bundle.bundle) {
                 Ok(transaction) => transaction,
                 Err(rejection) => {
@@ -67,8 +95,7 @@ impl Evm {
                     continue;
                 }
             };
-            let raw = transaction.messages.first().filter(|message| message.form == Form::Raw);
-            let turn = raw.map(|raw| Turn { sender: raw.env.caller, nonce: raw.env.nonce });
+            let turn = transaction.raw().map(|raw| Turn { sender: raw.caller, nonce: raw.nonce });
             if let Some(turn) =
                 turn.filter(|turn| turn.nonce > machine.state().settled_account(turn.sender).nonce)
             {
@@ -102,9 +129,7 @@ impl Evm {
                     machine.land(bundle, transaction, &mut landed);
                     verdicts[place] = Verdict::Yes;
                     order.push(place);
-                    turn.inspect(|turn| self.reverts.clear(turn.sender));
-                    let next = turn.and_then(|turn| early.remove(&Turn { nonce: turn.nonce + 1, ..turn }));
-                    line.extend(next.into_iter().flatten().rev());
+                    pass_turn(turn, &mut self.reverts, &mut early, &mut line);
                 }
             }
         }
@@ -112,6 +137,28 @@ impl Evm {
         let early = early.into_values().flatten().filter(|_| !self.config.has_first_rules()).collect();
         Landed { verdicts, order, landed, early, changes: machine.into_state().into_changes() }
     }
+}
+
+/// Follows the landing of a single. If it was raw, those that waited for its nonce come next.
+fn pass_turn(
+    turn: Option<Turn>,
+    reverts: &mut Reverts,
+    early: &mut BTreeMap<Turn, Vec<usize>>,
+    line: &mut Vec<usize>,
+) {
+    if let Some(Turn { sender, nonce }) = turn {
+        reverts.clear(sender);
+        line.extend(early.remove(&Turn { sender, nonce: nonce + 1 }).into_iter().flatten().rev());
+    }
+}
+
+/// What [`admit`] would say, if that is sure to be a yes for which no shared fuel is taken. Otherwise the single must be run.
+fn admit_rehearsed(machine: &mut Machine, holds: &Holds, rehearsal: &Rehearsal) -> Option<Option<Fit>> {
+    if !machine.replay(rehearsal) {
+        return None;
+    }
+    let fit = || Layers(&[holds]).fit(&rehearsal.claims, machine.state(), &mut Tank::new(0));
+    meets(holds, machine.state()).then(fit).transpose().ok()
 }
 
 /// Runs a single, and says whether it may land beside `holds`. One that meets them passes the same test as a part.

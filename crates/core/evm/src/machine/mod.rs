@@ -4,13 +4,14 @@ pub(crate) mod expected_log;
 pub(crate) mod fuel;
 mod handler;
 mod mint;
+pub(crate) mod rehearsal;
 pub(crate) mod state;
 pub(crate) mod transaction;
 mod watch;
 
 use std::mem;
 
-use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256};
+use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, Log, U256};
 use fuel::{Budget, Callee};
 use handler::WatchedHandler;
 use revm::{
@@ -95,6 +96,15 @@ impl<'w> Machine<'w> {
         &self.evm.ctx.journaled_state.database
     }
 
+    pub(crate) fn state_mut(&mut self) -> &mut State<'w> {
+        &mut self.evm.ctx.journaled_state.database
+    }
+
+    fn block(&self) -> BlockTime {
+        let block = &self.evm.ctx.block;
+        BlockTime { number: block.number.to(), timestamp: block.timestamp.to() }
+    }
+
     pub(crate) fn into_state(self) -> State<'w> {
         self.evm.ctx.journaled_state.database
     }
@@ -146,11 +156,7 @@ impl<'w> Machine<'w> {
 
     /// The contracts that have logged in the last run.
     pub(crate) fn loggers(&self) -> Vec<Address> {
-        let mut loggers: Vec<_> =
-            self.results.iter().flat_map(ExecutionResult::logs).map(|log| log.address).collect();
-        loggers.sort_unstable();
-        loggers.dedup();
-        loggers
+        loggers_of(self.results.iter().flat_map(ExecutionResult::logs))
     }
 
     /// Runs a part that was held. It keeps its path, so it needs no watching, and it may overshoot the cap.
@@ -308,9 +314,17 @@ impl<'w> Machine<'w> {
         transaction: Transaction,
         executed: &mut Vec<Executed>,
     ) {
-        self.evm.ctx.journaled_state.database.land();
-        let (block, config) = (&self.evm.ctx.block, self.evm.inspector.config);
-        let ran_with = BlockTime { number: block.number.to(), timestamp: block.timestamp.to() };
+        self.state_mut().land();
+        self.list_messages(bundle, transaction, executed);
+    }
+
+    fn list_messages(
+        &mut self,
+        bundle: &CheckedBundle,
+        transaction: Transaction,
+        executed: &mut Vec<Executed>,
+    ) {
+        let (ran_with, config) = (self.block(), self.evm.inspector.config);
         for (Message { step: number, env, form, .. }, result) in
             transaction.messages.into_iter().zip(self.results.drain(..))
         {
@@ -338,6 +352,14 @@ impl<'w> Machine<'w> {
             });
         }
     }
+}
+
+/// The contracts that have emitted these `logs`.
+pub(crate) fn loggers_of<'a>(logs: impl Iterator<Item = &'a Log>) -> Vec<Address> {
+    let mut loggers = Vec::from_iter(logs.map(|log| log.address));
+    loggers.sort_unstable();
+    loggers.dedup();
+    loggers
 }
 
 fn new_revm<'w>(config: &'w Config, state: State<'w>, block: BlockEnv) -> Revm<'w> {

@@ -1,6 +1,6 @@
 //! The state that transactions run on: the world, then what this command has landed, then the run's own writes.
 
-use std::{collections::BTreeMap, convert::Infallible};
+use std::{cell::RefCell, collections::BTreeMap, convert::Infallible};
 
 use alloy_primitives::{
     Address, B256, U256,
@@ -36,6 +36,11 @@ impl Writes {
         self.0.binary_search_by(|write| write.key.cmp(key)).ok().map(|place| self.0[place].closing)
     }
 
+    /// Adds a word whose key comes after all others, if it has changed.
+    pub(super) fn push_in_order(&mut self, key: Key, opening: U256, closing: U256) {
+        self.0.extend((opening != closing).then_some(Write { key, opening, closing }));
+    }
+
     /// Merges in the writes of a step, which have been pushed in any order.
     fn merge(&mut self) {
         self.0.sort_by_key(|write| write.key);
@@ -47,6 +52,39 @@ impl Writes {
             is_same
         });
         self.0.retain(|write| write.opening != write.closing);
+    }
+}
+
+/// A run that looks up more accounts or more slots than this is not kept. They are searched one by one.
+const MAX_SEEN: usize = 64;
+
+/// All that a run has found in the state.
+#[derive(Debug, Default)]
+pub(crate) struct Seen {
+    pub(crate) accounts: Vec<(Address, Account)>,
+    pub(super) slots: Vec<(Address, U256, U256)>,
+}
+
+impl Seen {
+    pub(super) fn word(&self, key: &Key) -> Option<U256> {
+        match *key {
+            Key::Slot(address, slot) => self.slot(address, slot),
+            Key::Balance(address) | Key::Nonce(address) | Key::Code(address) => {
+                self.account(address).map(|account| account.word(key))
+            }
+        }
+    }
+
+    fn account(&self, address: Address) -> Option<Account> {
+        self.accounts.iter().find(|it| it.0 == address).map(|it| it.1)
+    }
+
+    fn slot(&self, address: Address, slot: U256) -> Option<U256> {
+        self.slots.iter().find(|it| it.1 == slot && it.0 == address).map(|it| it.2)
+    }
+
+    fn is_whole(&self) -> bool {
+        self.accounts.len().max(self.slots.len()) <= MAX_SEEN
     }
 }
 
@@ -63,7 +101,9 @@ pub(crate) struct State<'w> {
     /// The slots and balances that this run's outcome depends on, with repeats. No part changes code or a nonce.
     pub(crate) reads: Vec<Key>,
     new_code: Vec<(B256, Code)>,
-    growth: i64,
+    pub(super) growth: i64,
+    /// Only while a run is being rehearsed.
+    seen: Option<RefCell<Seen>>,
 }
 
 impl<'w> State<'w> {
@@ -78,31 +118,56 @@ impl<'w> State<'w> {
             reads: Vec::new(),
             new_code: Vec::new(),
             growth: 0,
+            seen: None,
         }
+    }
+
+    /// Notes from now on what is looked up. What is `assumed` hides the true values.
+    pub(super) fn begin_noting(&mut self, assumed: Seen) {
+        self.seen = Some(assumed.into());
+    }
+
+    /// What has been looked up, unless that was too much.
+    pub(super) fn end_noting(&mut self) -> Option<Seen> {
+        self.seen.take().map(RefCell::into_inner).filter(Seen::is_whole)
+    }
+
+    /// Whether this run has made new code.
+    pub(super) fn has_deployed(&self) -> bool {
+        !self.new_code.is_empty()
     }
 
     /// A word's value before this run.
     pub(crate) fn settled(&self, key: &Key) -> U256 {
         match *key {
-            Key::Slot(address, slot) => self
-                .landed_slots
-                .get(&(address, slot))
-                .copied()
-                .unwrap_or_else(|| self.world.slot(address, slot)),
+            Key::Slot(address, slot) => self.settled_slot(address, slot),
             Key::Balance(address) | Key::Nonce(address) | Key::Code(address) => {
-                let words = self.settled_account(address).words(address);
-                words.into_iter().find(|(field, _)| field == key).expect("an account has this field").1
+                self.settled_account(address).word(key)
             }
         }
     }
 
+    fn settled_slot(&self, address: Address, slot: U256) -> U256 {
+        let landed = || self.landed_slots.get(&(address, slot)).copied();
+        let look_up = || landed().unwrap_or_else(|| self.world.slot(address, slot));
+        let Some(mut seen) = self.seen.as_ref().map(RefCell::borrow_mut) else { return look_up() };
+        seen.slot(address, slot).unwrap_or_else(|| {
+            let (value, has_room) = (look_up(), seen.is_whole());
+            seen.slots.extend(has_room.then_some((address, slot, value)));
+            value
+        })
+    }
+
     /// An account before this run.
     pub(crate) fn settled_account(&self, address: Address) -> Account {
-        self.landed_accounts
-            .get(&address)
-            .copied()
-            .or_else(|| self.world.account(address))
-            .unwrap_or_default()
+        let landed = || self.landed_accounts.get(&address).copied();
+        let look_up = || landed().or_else(|| self.world.account(address)).unwrap_or_default();
+        let Some(mut seen) = self.seen.as_ref().map(RefCell::borrow_mut) else { return look_up() };
+        seen.account(address).unwrap_or_else(|| {
+            let (account, has_room) = (look_up(), seen.is_whole());
+            seen.accounts.extend(has_room.then_some((address, account)));
+            account
+        })
     }
 
     /// An account after the finished steps of this run.
@@ -174,6 +239,12 @@ impl<'w> State<'w> {
     pub(crate) fn grown_bytes(&self) -> Option<u64> {
         (self.growth > 0)
             .then(|| self.world.state_bytes().saturating_add_signed(self.landed_growth + self.growth))
+    }
+
+    /// Makes room for what so many transfers land.
+    pub(crate) fn reserve(&mut self, transfers: usize) {
+        self.landed_accounts.reserve(transfers);
+        self.landed_slots.reserve(2 * transfers);
     }
 
     /// Lands this run, so that the later runs of this command see it.

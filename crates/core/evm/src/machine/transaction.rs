@@ -136,6 +136,11 @@ impl Transaction {
         Ok(Self { role, messages, dead_end: None, weight })
     }
 
+    /// Its one message, if it is raw.
+    pub(crate) fn raw(&self) -> Option<&TxEnv> {
+        self.messages.first().filter(|message| message.form == Form::Raw).map(|message| &message.env)
+    }
+
     /// The account that each message calls, or zero for a creation.
     pub(crate) fn targets(&self) -> impl Iterator<Item = Address> {
         self.messages.iter().map(|message| message.env.kind.to().copied().unwrap_or_default())

@@ -97,9 +97,12 @@ impl<'w> Watch<'w> {
             op::CALL if !operand(2).is_zero() => state.reads.push(named(1)),
             op::SELFBALANCE | op::CREATE | op::CREATE2 => state.reads.push(own()),
             op::SELFDESTRUCT => state.reads.extend([own(), named(0)]),
-            op::LOG0..=op::LOG4 if self.is_tracking && !self.expected_logs.is_empty() => {
-                return fuel::of_opcode(code, interpreter)
-                    + self.tracker.keep_log(interpreter, &self.expected_logs);
+            op::LOG0..=op::LOG4 if self.is_tracking => {
+                self.tracker.note_log(interpreter);
+                if !self.expected_logs.is_empty() {
+                    return fuel::of_opcode(code, interpreter)
+                        + self.tracker.keep_log(interpreter, &self.expected_logs);
+                }
             }
             _ => {}
         }
@@ -118,7 +121,7 @@ impl<'w> Watch<'w> {
         }
     }
 
-    /// Charges for what a run that has succeeded writes, and keeps that under the cap.
+    /// Charges for what a run that has succeeded writes, and admits that.
     pub(super) fn admit_writes(&mut self, state: &mut State) -> Result<(), Fault> {
         if self.role == Role::Read {
             return Ok(());
@@ -126,6 +129,11 @@ impl<'w> Watch<'w> {
         if !self.tank.burn(fuel::WRITE * state.writes.iter().count() as u64) {
             return Err(Fault::OutOfFuel);
         }
+        self.admit_changes(state)
+    }
+
+    /// Refuses a mint by the wrong owner, and growth past the cap.
+    pub(super) fn admit_changes(&mut self, state: &mut State) -> Result<(), Fault> {
         self.admit_mint(state)?;
         let Some(bytes) = state.grown_bytes() else { return Ok(()) };
         // An open part that lowers the cap may be overshot like the cap itself, so a run that fits claims nothing.

@@ -8,4 +8,5 @@ mod ledger;
 mod loops;
 mod raw;
 mod reads;
+mod rehearsals;
 mod shop;

@@ -363,6 +363,10 @@ impl<L: Leader> Process for Server<L> {
         }
     }
 
+    fn work_ahead(&mut self) -> bool {
+        self.replica.machine_mut().is_some_and(|machine| machine.core.work_ahead())
+    }
+
     fn hung_up(&mut self, host: &mut dyn Host, peer: NodeId) {
         self.replica.hung_up(host, peer);
     }

@@ -91,6 +91,11 @@ pub trait RoleState: Sized + Send + 'static {
     /// Follows the `count` calls of [`RoleState::save`] that one entry has made.
     fn saved(&mut self, _count: usize, _change: &mut Change) {}
 
+    /// See [`Process::work_ahead`](sb_host::Process::work_ahead). It must change nothing that is replicated.
+    fn work_ahead(&mut self) -> bool {
+        false
+    }
+
     /// Fails a pending bundle for `reason`, unless its fate is no longer this group's alone to say.
     fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change);
 

@@ -1,7 +1,7 @@
 //! Measures an EVM ledger's engine: founding it, its blocks of ERC-20 transfers, a checkpoint and a restart.
 //!
 //! ```sh
-//! cargo run --release -p sb-evm-ledger --example evm_blocks -- ACCOUNTS TRANSFERS_PER_BLOCK BLOCKS
+//! cargo run --release -p sb-evm-ledger --example evm_blocks -- ACCOUNTS TRANSFERS_PER_BLOCK BLOCKS PERCENT_REHEARSED
 //! ```
 //!
 //! Each account has ether and a balance of the token. It runs only on Linux, since it reads `/proc`.
@@ -31,8 +31,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|it| it.parse::<usize>().expect("a number"));
-    let [accounts, transfers, blocks] =
-        [1_000_000, 20_000, 20].map(|usual| arguments.next().unwrap_or(usual));
+    let [accounts, transfers, blocks, percent_rehearsed] =
+        [1_000_000, 20_000, 20, 100].map(|usual| arguments.next().unwrap_or(usual));
     let folder = tempfile::tempdir().unwrap();
     let (path, mut load) = (folder.path().join("genesis.json"), Load::new(accounts));
     let file_bytes = load.write_genesis(File::create(&path).unwrap()).metadata().unwrap().len();
@@ -51,9 +51,22 @@ fn main() {
 
     let mut costs = Vec::from_iter((1..=blocks as u64).map(|height| {
         let singles = load.transfers(transfers);
-        run_block(&mut *engine, &mut store, height, &Vec::from_iter(singles.iter().map(due)))
+        run_block(
+            &mut *engine,
+            &mut store,
+            height,
+            &Vec::from_iter(singles.iter().map(due)),
+            transfers * percent_rehearsed / 100,
+        )
     }));
-    let names = ["cut, CPU ms", "tidying, CPU ms", "hashing, CPU ms", "cut to receipts, ms", "written, MB"];
+    let names = [
+        "rehearsing, CPU ms",
+        "cut, CPU ms",
+        "tidying, CPU ms",
+        "hashing, CPU ms",
+        "cut to receipts, ms",
+        "written, MB",
+    ];
     for (place, name) in names.into_iter().enumerate() {
         costs.sort_by(|one, other| one[place].total_cmp(&other[place]));
         println!("{name:>20}: median {:.1}, most {:.1}", costs[blocks / 2][place], costs[blocks - 1][place]);
@@ -73,7 +86,17 @@ fn due(bundle: &sb_protocol::CheckedBundle) -> Single<'_> {
     Single { bundle, may_wait: false }
 }
 
-fn run_block(engine: &mut dyn Engine, store: &mut Store, height: u64, singles: &[Single]) -> [f64; 5] {
+fn run_block(
+    engine: &mut dyn Engine,
+    store: &mut Store,
+    height: u64,
+    singles: &[Single],
+    rehearsed: usize,
+) -> [f64; 6] {
+    let (mut left, began_ms) = (&singles[..rehearsed], thread_cpu_ms());
+    while !left.is_empty() {
+        left = &left[engine.rehearse(&mut left.iter().map(|single| single.bundle))..];
+    }
     let cut = Cut {
         height,
         start_ms: 1000 * height,
@@ -94,7 +117,7 @@ fn run_block(engine: &mut dyn Engine, store: &mut Store, height: u64, singles: &
     if let Some(job) = store.take_writes() {
         store.finish(&job.run().unwrap());
     }
-    [own_after - own_before, tidy_ms, hashing_ms, wait_ms, written_mb]
+    [own_before - began_ms, own_after - own_before, tidy_ms, hashing_ms, wait_ms, written_mb]
 }
 
 fn read_blocks(engine: &dyn Engine, store: &Store) {

@@ -23,6 +23,9 @@ use crate::{
     trie::StateTrie,
 };
 
+/// So many keys are fetched from memory together, before they are written.
+const WARM_BATCH: usize = 64;
+
 /// A contract's address, and then the slot.
 type SlotKey = [u8; 52];
 
@@ -90,14 +93,21 @@ impl State {
             self.add_code(store, hash, code);
         }
         let undo = self.undo.of_next_block(&changes);
-        for &(address, account) in &changes.accounts {
+        for (place, &(address, account)) in changes.accounts.iter().enumerate() {
+            if place.is_multiple_of(WARM_BATCH) {
+                self.accounts.warm(changes.accounts[place..].iter().take(WARM_BATCH).map(|it| &it.0.0.0));
+            }
             let old = match account {
                 Some(account) => self.accounts.set(store, address.into_array(), StoredAccount(account)),
                 None => self.accounts.remove(store, &address.into_array()),
             };
             undo.accounts.note(address, old.map(|it| it.0), author);
         }
-        for &SlotChange { address, slot, value } in &changes.slots {
+        for (place, &SlotChange { address, slot, value }) in changes.slots.iter().enumerate() {
+            if place.is_multiple_of(WARM_BATCH) {
+                let next = changes.slots[place..].iter().take(WARM_BATCH);
+                self.slots.warm(Vec::from_iter(next.map(|it| slot_key(it.address, it.slot))).iter());
+            }
             let old = match value.is_zero() {
                 false => self.slots.set(store, slot_key(address, slot), StoredWord(value)),
                 true => self.slots.remove(store, &slot_key(address, slot)),
@@ -172,6 +182,15 @@ impl World for Present<'_> {
 
     fn block_hash(&self, number: u64) -> B256 {
         self.blocks.recent_hash(number).unwrap_or_default()
+    }
+
+    fn warm(
+        &self,
+        accounts: &mut dyn Iterator<Item = Address>,
+        slots: &mut dyn Iterator<Item = (Address, U256)>,
+    ) {
+        self.state.accounts.warm(Vec::from_iter(accounts.map(Address::into_array)).iter());
+        self.state.slots.warm(Vec::from_iter(slots.map(|(address, slot)| slot_key(address, slot))).iter());
     }
 
     fn state_bytes(&self) -> u64 {

@@ -140,10 +140,21 @@ impl History {
     }
 
     fn command<T: PartialEq>(&mut self, command: impl Fn(&mut Evm, &dyn World) -> T) -> Result<T, Breach> {
+        // A copy has no rehearsals.
+        let (mut unrehearsed, replays) = (self.evm.clone(), self.evm.replays());
         let answer = command(&mut self.evm, &self.world);
+        let is_same =
+            command(&mut unrehearsed, &self.world) == answer && unrehearsed.open().eq(self.evm.open());
+        Breach::ReplayChangesAnswer.unless(is_same)?;
+        self.tally.add("runs replayed", self.evm.replays() - replays);
         Breach::RestartChangesAnswer
             .unless(self.twin.as_mut().is_none_or(|twin| command(twin, &self.world) == answer))?;
         Ok(answer)
+    }
+
+    /// The state of some fate of the open parts. A rehearsal on any state must do no harm.
+    fn stage(&self) -> MemoryWorld {
+        self.fates[self.bundles_made as usize % self.fates.len()].to_world()
     }
 
     /// Call this whenever the judge's settled state or its open parts have changed.

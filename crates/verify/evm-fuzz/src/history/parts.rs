@@ -10,6 +10,7 @@ impl History {
     /// Offers a batch of parts.
     pub fn hold(&mut self, parts: &[CheckedBundle]) -> Result<Vec<Verdict>, Breach> {
         let (block, batch) = (self.block, Vec::from_iter(parts));
+        self.evm.judge(&self.stage(), block, &batch);
         let verdicts = self.command(|evm, world| evm.hold(world, block, &batch))?;
         for (part, verdict) in parts.iter().zip(&verdicts) {
             if *verdict == Verdict::Yes {

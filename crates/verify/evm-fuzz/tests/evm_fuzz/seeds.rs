@@ -25,6 +25,7 @@ mod slow {
             "sure failures beside open parts",
             "calls answered beside open parts",
             "restarts beside open parts",
+            "runs replayed",
         ] {
             assert!(tally.0[event] >= 300, "too few {event}: {tally:?}");
         }

@@ -290,7 +290,10 @@ impl World {
     }
 
     fn advance(&mut self, place: usize) {
-        let Some(uptime_ms) = self.turn(place, |role, host| role.process().advance(host)) else { return };
+        let advance = |role: &mut Role, host: &mut dyn Host| {
+            role.process().advance(host).inspect(|_| _ = role.process().work_ahead())
+        };
+        let Some(uptime_ms) = self.turn(place, advance) else { return };
         self.answer_clients(place);
         let running = self.nodes[place].running.as_mut().expect("it has survived its turn");
         running.wake_ms = u64::MAX;

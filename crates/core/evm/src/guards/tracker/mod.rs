@@ -7,6 +7,7 @@
 
 mod accounts;
 mod finish;
+mod leeway;
 mod memory;
 mod opcodes;
 mod pins;
@@ -17,6 +18,7 @@ use std::mem::{replace, take};
 use accounts::FeeDoubt;
 pub(crate) use accounts::Purse;
 use alloy_primitives::Address;
+use leeway::Outputs;
 use memory::{Shadow, Span};
 pub use pins::{Cause, Pin};
 use revm::{
@@ -87,6 +89,7 @@ pub(crate) struct Tracker {
     payees: Vec<Address>,
     /// Why the run must be exactly the same when it is settled, if so.
     pins_all: Option<Cause>,
+    outputs: Outputs,
 }
 
 impl Tracker {

@@ -138,6 +138,7 @@ impl Tracker {
                     self.words[id].holds
                 } else {
                     self.words.sources[id as usize].holds = b.tag;
+                    self.outputs.note_store(id, b);
                     self.stores += 1;
                     self.slack_gas += STORE_SLACK_GAS;
                     Tag::Plain

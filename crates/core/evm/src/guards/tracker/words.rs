@@ -275,6 +275,10 @@ impl Words {
         }
     }
 
+    pub(super) fn is_second_run(&self) -> bool {
+        self.known_writes.is_some()
+    }
+
     /// Whether a run that knew `writes` from its start would pin less.
     pub(super) fn would_gain_by_knowing(&self, writes: &Writes) -> bool {
         self.known_writes.is_none()
