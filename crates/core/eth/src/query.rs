@@ -16,6 +16,9 @@ pub const MAX_LOG_BLOCKS: u64 = 10_000;
 /// The most logs that [`Query::Logs`] returns from more than one block.
 pub const MAX_LOGS: usize = 20_000;
 
+/// The most nonces in [`Query::UsedNonces`].
+pub const MAX_NONCES: usize = 1_024;
+
 /// A point in the chain.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum At {
@@ -72,6 +75,9 @@ pub enum Query {
     /// [`Answer::Word`]: the cursor of an installed `filter`, which is first raised to `at_least`. Only the replica that
     /// answers remembers it. From [`since::SHARED_CURSORS`](sb_protocol::format::since::SHARED_CURSORS).
     RaiseCursor { filter: B256, at_least: U256 },
+    /// [`Answer::UsedNonces`]: the places of those that their accounts have used. From
+    /// [`since::USED_NONCES`](sb_protocol::format::since::USED_NONCES).
+    UsedNonces(Vec<(Address, u64)>),
 }
 
 /// The fields that were added to the first form of a query. If any is set, they follow the rest of the query.
@@ -201,6 +207,7 @@ pub enum Answer {
     Unanswerable(Unanswerable),
     /// From format 11: an [`Answer::Simulated`] that has a [`Simulation::cause`].
     SimulatedWithCause(Simulation, String),
+    UsedNonces(Vec<u32>),
 }
 
 /// Why a query has no other answer.

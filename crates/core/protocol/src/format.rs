@@ -52,6 +52,8 @@ pub mod since {
     pub const NO_EMPTY_ACCEPTS: u16 = 11;
     /// Gateways serve Ethereum's installed filters, whose cursors the ledger's leader keeps too.
     pub const SHARED_CURSORS: u16 = 11;
+    /// An EVM ledger tells gateways which of many nonces are used.
+    pub const USED_NONCES: u16 = 11;
     /// What an EVM ledger refuses to run fails as `rule_broken`, and a simulation gives the cause of a failure.
     pub const EVM_CAUSES: u16 = 11;
     /// A `call` with data fails if it finds neither code nor a precompile.

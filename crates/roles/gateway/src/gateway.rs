@@ -16,7 +16,7 @@ use sb_protocol::{ArchiveSets, Name, Network, NodeId, Status, eip712};
 
 use crate::{
     CallId, Counts, FeedId, Map, Origin, Output, Seed, Work,
-    eth::RawSends,
+    eth::{Inquiry, RawSends},
     feeds::Feeds,
     group::Group,
     groups::Groups,
@@ -64,6 +64,7 @@ pub(crate) enum Purpose {
     Watch(Question),
     Query(Read),
     Merged(Merged),
+    Wrappers(Inquiry),
 }
 
 /// When to give up a call to a leader.
@@ -378,6 +379,7 @@ impl Gateway {
             Purpose::Watch(question) => self.watched(host, group, &question, response),
             Purpose::Query(read) => self.inquired(host, group, read, response),
             Purpose::Merged(merged) => self.split_answer(host, group, merged, response),
+            Purpose::Wrappers(inquiry) => self.heard_of_wrappers(host, group, inquiry, response),
         }
     }
 
@@ -555,6 +557,7 @@ impl Process for Gateway {
         self.waste.advance(self.advanced_ms);
         self.renew_watches(host);
         self.conclude_raw_sends(host);
+        let nonces_due_ms = self.ask_for_used_nonces(host);
         let reads_due_ms = self.send_reads(host);
         self.serve_queues(host);
         let batch_due_ms = self.send_due_batches(host);
@@ -577,6 +580,7 @@ impl Process for Gateway {
             .sweeps
             .wake_by(batch_due_ms.min(reads_due_ms).min(pings_due_ms))
             .min(sequels_due_ms)
+            .min(nonces_due_ms)
             .min(self.postponed.due_ms())
             .min(tails_due_ms))
     }

@@ -136,7 +136,10 @@ impl Gateway {
     ) {
         let wait = Wait::new(saved.id, origin, deadline_ms, Some(saved.status));
         match self.config.network.home(&saved.id) {
-            Some(_) if deadline_ms > self.advanced_ms => self.begin_wait(call, wait, 0),
+            Some(_) if deadline_ms > self.advanced_ms => {
+                self.begin_wait(call, wait, 0);
+                self.note_saved(call, saved.id);
+            }
             _ => self.answer(call, Ok(Reply::SendAndWait(saved))),
         }
     }

@@ -50,6 +50,7 @@ impl EvmEngine {
             Query::RaiseCursor { filter, at_least } => {
                 now(Answer::Word(self.cursors.raise(filter, at_least)))
             }
+            Query::UsedNonces(nonces) => self.used_nonces(&nonces),
             Query::HasLanded { hash } => self.has_landed(store, hash),
         };
         Queried::from(reply)
@@ -75,6 +76,7 @@ pub(crate) fn denial(question: &[u8]) -> Option<Bytes> {
         | Query::Balance { .. }
         | Query::Nonce { .. }
         | Query::FreeNonce { .. }
+        | Query::UsedNonces(_)
         | Query::Code { .. }
         | Query::Storage { .. }
         | Query::MoneyBalance { .. }

@@ -1,7 +1,7 @@
 //! Reads of the state, and runs on it. They are answered on the node's thread.
 
 use alloy_primitives::{Address, U256, hex};
-use sb_eth::{Answer, At, BlockTime, Call, Outcome, Unanswerable, from_eth};
+use sb_eth::{Answer, At, BlockTime, Call, MAX_NONCES, Outcome, Unanswerable, from_eth};
 use sb_evm::{Config, Evm, Key, Reading, World};
 use sb_ledger::engine::{Queried, Reply};
 use sb_protocol::Bundle;
@@ -46,6 +46,17 @@ impl EvmEngine {
             _ => now(Answer::Word(U256::from(after_saved.unwrap_or(settled)))),
         };
         Reply::BySavedNonces(from_eth(account), Box::new(reply))
+    }
+
+    /// No part changes a nonce, so this is never in doubt.
+    pub(super) fn used_nonces(&self, nonces: &[(Address, u64)]) -> Reply {
+        if nonces.len() > MAX_NONCES {
+            return refuse(Unanswerable::TooLarge);
+        }
+        let is_used =
+            |&(account, nonce): &_| self.present().account(account).is_some_and(|it| it.nonce > nonce);
+        let used = (0..).zip(nonces).filter_map(|(place, nonce)| is_used(nonce).then_some(place));
+        now(Answer::UsedNonces(used.collect()))
     }
 
     pub(super) fn call(&self, store: &Store, call: &Call, at: At, max_work_us: u64) -> Queried {

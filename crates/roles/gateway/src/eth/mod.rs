@@ -2,10 +2,12 @@
 
 mod logs;
 mod reads;
+mod repeats;
 mod sends;
 mod views;
 
 pub(crate) use reads::{answer_in, request};
+pub(crate) use repeats::Inquiry;
 use sb_client::{
     ApiError,
     api::Reply,
@@ -68,7 +70,8 @@ impl Gateway {
             }
         };
         let newest_cut = self.newest_cut_of(host, ledger);
-        self.send_raw(host, call, queued_ms, RawSend { chain, origin, transaction, wanted, newest_cut });
+        let send = RawSend { chain, origin, transaction, wanted, newest_cut, is_nonce_used: false };
+        self.send_raw(host, call, queued_ms, send);
         Ok(())
     }
 }

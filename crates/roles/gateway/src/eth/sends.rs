@@ -1,4 +1,4 @@
-//! `eth_sendRawTransaction`, which is answered at the cut.
+//! `eth_sendRawTransaction`, which is answered at the cut, unless its nonce is [used already](super::repeats).
 //!
 //! Each call wraps its transaction in a new single, and waits for that single's outcome. The nonce lets at most one
 //! wrapper of a transaction land. So a wrapper's failure is not yet the transaction's: the ledger is first asked
@@ -24,6 +24,7 @@ use sb_protocol::{Bundle, Name, Reason, Refusal, Salt, SignedBundle, Status};
 use super::{
     Chain, done,
     reads::{self, answer_in, request, returned},
+    repeats::Unasked,
 };
 use crate::{
     CallId, Gateway, Map, Origin, Seed,
@@ -55,6 +56,8 @@ pub(super) struct RawSend {
     pub(super) wanted: Wanted,
     /// The newest block that may have been cut as the call came, as far as the gateway knew.
     pub(super) newest_cut: Option<u64>,
+    /// Whether its wrapper was still pending after its nonce had been used, and so will fail at a later cut.
+    pub(super) is_nonce_used: bool,
 }
 
 /// A call whose wrapper has come to an end, and what is left to do for it.
@@ -66,7 +69,8 @@ struct Sequel {
 
 /// The calls that send raw transactions. To the rest of the gateway, each is an `sb_sendAndWait` of its wrapper.
 pub(crate) struct RawSends {
-    waiting: Map<CallId, RawSend>,
+    pub(super) waiting: Map<CallId, RawSend>,
+    pub(super) unasked: Unasked,
     ended: Vec<Sequel>,
     /// Those with a question, by ledger and address, each with the uptime by which it is asked in any case. One cut can end more
     /// wrappers than the queue of reads holds, and each call that got no answer would be sent again.
@@ -75,7 +79,8 @@ pub(crate) struct RawSends {
 
 impl RawSends {
     pub(crate) fn new(seed: &Seed) -> Self {
-        Self { waiting: Map::with_hasher(seed.clone()), ended: Vec::new(), held_back: BTreeMap::new() }
+        let (unasked, ended, held_back) = Default::default();
+        Self { waiting: Map::with_hasher(seed.clone()), unasked, ended, held_back }
     }
 
     /// Takes `answer` if it is about a wrapper, and else gives it back.
@@ -167,6 +172,7 @@ impl RawSend {
                     self.inquire(it.reason)
                 })
             }
+            Ok(_) if self.is_nonce_used => Ok(self.inquire(Reason::AlreadyExists)),
             Ok(_) | Err(ApiError::InDoubt) => Err(ApiError::OutcomeUnknown),
             // The expiry was this gateway's choice, and says nothing of the transaction.
             Err(ApiError::Refused(Refusal::Expired | Refusal::LivesTooLong)) => Err(ApiError::Unavailable),
@@ -195,7 +201,7 @@ impl RawSend {
         }
     }
 
-    /// This call's wrapper has failed, at the cut of the block at `height` or before. A transaction that had landed when the
+    /// This call's wrapper fails at the cut of the block at `height`, or before. A transaction that had landed when the
     /// call came is in an earlier block than that.
     fn landed_in_another_wrapper(self, height: u64) -> Plan {
         let RawTransaction { hash, from, .. } = self.transaction.decoded;
@@ -236,7 +242,9 @@ impl RawSend {
         let judge = move |heard: Vec<Heard>| {
             let bytes = heard.iter().map(encoded_bytes).sum();
             let height = match heard.first() {
-                Some(Ok(Response::Queried { as_of, .. })) => as_of.height,
+                Some(Ok(Response::Queried { as_of, .. })) => {
+                    as_of.height.saturating_add(self.is_nonce_used.into())
+                }
                 _ => 0,
             };
             let mut answers = heard.into_iter().map(|it| answer_in(it).ok());

@@ -527,6 +527,46 @@ fn a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert() {
     }
 }
 
+fn pay_shop(amount: u64) -> EthMethod {
+    let input = Money::transferCall { to: to_eth(SHOP), value: U256::from(amount) }.abi_encode();
+    raw(1, CASH, RawCall { nonce: 0, to: Some(from_eth(MONEY)), input })
+}
+
+#[test]
+fn a_transaction_whose_nonce_is_used_waits_for_no_cut_at_any_gateway() {
+    for round_ms in [0, ROUND_MS] {
+        let mut story = Story::start_with_rounds(0, network(), genesis(2, 1), round_ms);
+        let hash = story.ask_eth(CASH, pay_shop(1));
+        assert!(matches!(hash, Ok(Ok(_))), "{hash:?}");
+        story.wait_until_slot_age(200);
+        let (asked_ms, calls) =
+            (story.now_ms(), [1, 2].map(|it| story.begin_eth_on(1, it, CASH, pay_shop(it))));
+        let [repeat, other] = calls.map(|call| story.eth_answer(call));
+        let message = "nonce too low: next nonce 1, tx nonce 0".into();
+        assert_eq!(repeat, hash);
+        assert_eq!(other, Ok(Err(EthError::Failed { reason: sb_protocol::Reason::AlreadyExists, message })));
+        assert!(story.now_ms() - asked_ms < 250, "they took {} ms", story.now_ms() - asked_ms);
+        story.wait_ms(2000);
+        assert_eq!(story.balance(CASH, SHOP), Ok(1));
+    }
+}
+
+/// The cut comes before, between or after the second call's saving and the questions about it.
+#[test]
+fn of_two_equal_payments_before_one_cut_exactly_one_gets_the_hash() {
+    for (round_ms, age_ms) in
+        [0, ROUND_MS].into_iter().flat_map(|it| (880..995).step_by(16).map(move |age| (it, age)))
+    {
+        let mut story = Story::start_with_rounds(0, network(), genesis(2, 1), round_ms);
+        story.wait_until_slot_age(800);
+        let first = story.begin_eth(CASH, pay_shop(1));
+        story.wait_until_slot_age(age_ms);
+        let second = story.begin_eth_on(1, 1, CASH, pay_shop(1));
+        let Ok(Ok(EthReply::Word(hash))) = story.eth_answer(first) else { panic!("the first has failed") };
+        assert_eq!(story.eth_answer(second), Ok(Err(EthError::LandedByAnother(hash))), "at {age_ms} ms");
+    }
+}
+
 /// Known issue 98. Journal: journal/bugs/nonce-gap-told-as-held.md.
 #[test]
 #[should_panic(expected = "nonce too high: next nonce 0, tx nonce 1")]
