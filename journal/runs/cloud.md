@@ -10,6 +10,8 @@ All need 12 hosts of 8 cores, and three more to sign and send the load: one mach
 2. Does everything that was acknowledged outlast a power cut of all hosts, now that bundles are decided in rounds? One machine cannot drop what was written and not synced.
 3. The first runs raised two more. Do leaders now leave a host that real neighbours rob? How much of a round is spent waiting for the EVM ledgers?
 4. The first two again, once sheets, early singles and the packed storage had landed.
+5. EVM ledgers now run each transaction once, and rounds no longer wait for them. What do rounds wait for now? One run of 90 s.
+6. The first two on the released code, with ten minutes three times in a row. Each run has new hosts, five drivers and a machine for its audit, so that no audit disturbs a run.
 
 ## The machines and the faults
 

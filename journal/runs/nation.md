@@ -15,6 +15,7 @@ Each was written before its machines were borrowed.
 7. **The same, and the 14 small machines beside them for a while.** The released build: the full rate twice, the highest rate that meets the bounds twice, and question 1 again, since the storage code has changed.
 8. **48 machines of 8 cores, five drivers and one for the audit.** Release 0.4.0 decides bundles in rounds, but only with one builder group. Up to what rate does one group meet the bounds, when the leaders' city falls silent?
    What do several groups reach at the full rate, and which thread is the limit in each case? The 500 replicas do not fit on one machine.
+9. **The same.** Question 8 on the released code, once its findings had been worked on.
 
 ## The machines
 
