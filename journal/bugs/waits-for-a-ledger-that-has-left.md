@@ -23,4 +23,4 @@ The check is unchanged, and excuses nothing more. After a restore or a recovery,
 ## Two more, from fresh seeds with `--changes restore,leave`
 
 - 553265350 and 553265372 said "applied in block N, but in no block". The last probe was an early single, in the block after the last that the check fetched. The check now fetches that block too, and finds the single in it.
-- **Open:** in 553265395 a client saw block 87 of the leaving ledger about 100 ms before it left, and the check's fetch never got that far. The simulated operator waits only until the last block that can hold anything is fetched.
+- In 553265395 a client saw block 87 of the leaving ledger, and the check's fetch never got that far. The simulated operator waited only for the last block that can hold anything. It now also waits until every block that a client has seen is fetched. The check is unchanged.

@@ -35,6 +35,12 @@ impl Fetch {
 }
 
 impl Clients {
+    /// The height to which `ledger` has been fetched, unless a client has been shown a later block.
+    pub(crate) fn caught_up_height(&self, ledger: Name) -> Option<u64> {
+        let height = self.chains[&ledger].blocks.last()?.seal.header.height;
+        self.shown_heights.get(&ledger).is_none_or(|&shown| shown <= height).then_some(height)
+    }
+
     /// Begins to follow each chain that is not yet followed.
     pub(crate) fn follow_chains(&mut self, world: &World) {
         for ledger in &world.network.ledgers {
@@ -48,6 +54,7 @@ impl Clients {
     /// Drops the blocks that a recovery or a restore may have taken back.
     pub(super) fn rewind_chains(&mut self, world: &mut World) {
         for (ledger, from_ms) in world.given_up.stale_chains.drain(..) {
+            self.shown_heights.remove(&ledger);
             let Some(fetch) = self.chains.get_mut(&ledger) else { continue };
             fetch.fetched_ms.retain(|&at_ms| at_ms < from_ms);
             (fetch.height, fetch.rewound_ms) = (fetch.fetched_ms.len() as u64, world.now_ms);

@@ -76,6 +76,8 @@ pub(crate) struct Clients {
     pub(crate) record: Record,
     pub(crate) transactions: BTreeMap<BundleId, Transaction>,
     pub(crate) chains: BTreeMap<Name, Fetch>,
+    /// The highest whole block that a client has been shown of each ledger.
+    shown_heights: BTreeMap<Name, u64>,
     pub(crate) eth_chains: EthChains,
     /// How often a transaction's status was *pruned*.
     pub(crate) pruned_statuses: u64,
@@ -108,6 +110,7 @@ impl Clients {
             record: Record::default(),
             transactions: BTreeMap::new(),
             chains: BTreeMap::new(),
+            shown_heights: BTreeMap::new(),
             eth_chains: EthChains::default(),
             pruned_statuses: 0,
             timed_probes: Vec::new(),
@@ -238,6 +241,12 @@ impl Clients {
         tracing::debug!("{} ms: asked at {asked_ms} ms, gateway {gateway} shows {seen:?}", world.now_ms);
         if matches!(&seen, Seen::State(ledger, ..) if world.spent_ledgers.contains(ledger)) {
             return;
+        }
+        if let Seen::Block(block) = &seen
+            && block.contents.is_some()
+        {
+            let highest = self.shown_heights.entry(block.ledger).or_default();
+            *highest = block.height.max(*highest);
         }
         let denial = match seen {
             Seen::Status(id, Status::Unknown | Status::Never | Status::Pending(_))
