@@ -24,6 +24,8 @@ pub(crate) struct Ledger {
     pub(crate) is_up: bool,
     /// How far into a slot it has cut it, and can answer a read.
     pub(crate) cut_ms: u64,
+    /// How long it takes over a read.
+    pub(crate) read_ms: u64,
     /// Whether another group's open link holds all its money.
     pub(crate) is_held: bool,
     /// Whether its state is at its cap, and every part would add to it.
@@ -75,6 +77,7 @@ impl Ledger {
             id: NodeId { group, number: 0 },
             is_up: true,
             cut_ms: 0,
+            read_ms: 0,
             is_held: false,
             is_full: false,
             puts_off: false,
@@ -224,7 +227,9 @@ impl Ledger {
                     .extend(bundles.iter().map(|it| (it.bundle.id(network).unwrap(), it.bundle.clone())));
                 Response::Staged(vec![true; bundles.len()])
             }
-            Request::Read { slot, .. } if time_ms < start_ms(slot) + self.cut_ms => {
+            Request::Read { slot, .. }
+                if time_ms < (start_ms(slot) + self.cut_ms).max(came_ms + self.read_ms) =>
+            {
                 return None;
             }
             Request::Offer { base, last: true, .. } if time_ms < start_ms(base.slot) + self.vote_ms => {

@@ -13,3 +13,4 @@ mod pruning;
 mod rounds;
 mod stage;
 mod starvation;
+mod stragglers;

@@ -5,6 +5,7 @@ mod cuts;
 mod early;
 mod late_messages;
 mod steps;
+mod stragglers;
 
 use sb_client::api::{GetBlock, GetHead, GetPart, GetReceipt};
 use sb_ledger::StandardPolicy;

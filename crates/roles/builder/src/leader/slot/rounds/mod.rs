@@ -15,6 +15,7 @@ mod line;
 mod losers;
 mod patience;
 mod reading;
+mod stragglers;
 mod voting;
 mod whole;
 
@@ -28,6 +29,7 @@ use self::{
     line::{Line, Until},
     losers::Losers,
     patience::Patience,
+    stragglers::Stragglers,
     voting::Voting,
     whole::{Deadlines, Whole},
 };
@@ -62,8 +64,8 @@ enum Stage {
     Between,
     /// Its reads are out.
     Reading(Round),
-    /// Its entry has been on its way through the log since this uptime.
-    Logging(Round, u64),
+    /// Its entry is on its way through the log.
+    Logging(Round),
     /// It is in the log, and is not yet wholly decided.
     Voting(Round, Voting),
 }
@@ -76,8 +78,13 @@ struct Round {
     /// When its first reads went out, and its last.
     begun_ms: u64,
     asked_ms: u64,
+    /// When its entry was proposed.
+    proposed_ms: u64,
     /// Whether it is the one round in a slot that tries all that [rests](Until::Review) again.
     is_review: bool,
+    /// Whether any bundle has rested until then. Such a one may be at its last try, so the round waits for all its
+    /// ledgers, and overlaps no other.
+    has_rested: bool,
     /// Its deadlines, if it is its slot's whole link.
     whole: Option<Deadlines>,
 }
@@ -125,11 +132,14 @@ pub(crate) struct Rounds {
     length: Times,
     /// The index of the entry that decided the last round. Its decisions leave once that is confirmed.
     decided_index: u64,
+    /// Those of that round's ledgers that give verdicts.
+    last_checked: Vec<Name>,
     /// Whether the last round's holds are likely to be in the way of the next.
     is_contended: bool,
     /// Whether `End` is on its way through the log.
     is_ending: bool,
     patience: Patience,
+    stragglers: Stragglers,
     losers: Losers,
     decisions: Errands,
 }
@@ -168,10 +178,12 @@ impl Rounds {
             return Need::Link { in_ms: if is_now { 0 } else { cx.until_next_slot_ms() } };
         }
         let length_ms = self.length.steady_ms();
+        // A round is long when one of its ledgers is, and the next may not be. So this counts on the quickest way to the votes.
         let over_ms = match &self.stage {
             Stage::Between => 0,
-            Stage::Reading(round) | Stage::Logging(round, _) | Stage::Voting(round, _) => {
-                round.begun_ms + length_ms
+            Stage::Reading(_) => cx.host.uptime_ms() + self.patience.two_commits_ms(),
+            Stage::Logging(round) | Stage::Voting(round, _) => {
+                round.proposed_ms + self.patience.two_commits_ms()
             }
         };
         Need::Round { in_ms: self.due_ms.max(over_ms).saturating_sub(cx.host.uptime_ms()), length_ms }
@@ -191,6 +203,7 @@ impl Rounds {
         for (id, _) in outcomes {
             self.line.forget(id);
             self.losers.forget(id);
+            self.stragglers.forget(id);
         }
         // Those that fail as held may be most of what has been drafted since their link was decided.
         let was_held =
@@ -307,7 +320,7 @@ impl Slot {
     pub(crate) fn in_line(&self, cx: &Context) -> usize {
         let Rounds { stage, line, is_whole, .. } = &self.rounds;
         let in_round = match stage {
-            Stage::Reading(round) | Stage::Logging(round, _) => round.draft.weight,
+            Stage::Reading(round) | Stage::Logging(round) => round.draft.weight,
             Stage::Between | Stage::Voting(..) => 0,
         };
         // Between the reviews of other rounds, those that are held are parked.
@@ -327,7 +340,7 @@ impl Slot {
             }
             Stage::Voting(round, mut voting) => {
                 let wake_ms = self.collect_round_votes(world, rounds, &round, &mut voting);
-                if voting.is_sure() && !round.is_review && round.whole.is_none() {
+                if voting.is_sure() && !round.has_rested && round.whole.is_none() {
                     rounds.deciding = Some((round, voting));
                 } else {
                     rounds.stage = Stage::Voting(round, voting);
@@ -366,14 +379,8 @@ impl Slot {
             return 0;
         }
 
-        // A ledger answers a read after the decisions that came before it, so that it meets no holds. That costs two commits.
-        let awaits_decisions = rounds.is_contended || rounds.rested.is_some() || rounds.next.has_checks();
-        let has_sent_decisions =
-            rounds.deciding.is_none() && world.cx.confirmed_index() >= rounds.decided_index;
-        let is_due = is_between
-            && next_ms.is_some()
-            && now_ms >= rounds.due_ms
-            && (has_sent_decisions || !awaits_decisions);
+        let is_due =
+            is_between && next_ms.is_some() && now_ms >= rounds.due_ms && !rounds.awaits_decisions(world.cx);
         if is_due && rounds.next.bundles.is_empty() {
             let is_new_beat = mem::replace(&mut rounds.attempted, Rounds::beat(world.cx)) != rounds.attempted;
             if world.staging.take_news() | is_new_beat {
@@ -381,10 +388,12 @@ impl Slot {
             }
         }
         let is_drafted = self.draft_next(world, rounds, is_due);
-        // What has just been drafted may be for a ledger that is too far for this slot.
-        let is_due = is_due && rounds.next_round_ms(world.cx, world.ledgers).is_some();
+        // What has just been drafted may be for a ledger that is too far for this slot, or that is not yet settled.
+        let is_due = is_due
+            && rounds.next_round_ms(world.cx, world.ledgers).is_some()
+            && !rounds.awaits_decisions(world.cx);
         if is_due && (is_drafted || rounds.next.weight >= rounds.cap()) {
-            if rounds.rested.take().is_some() {
+            if rounds.rested.is_some() {
                 self.begin_review(world, rounds);
             } else if !rounds.next.bundles.is_empty() {
                 self.begin_round(world, rounds, false);
@@ -452,6 +461,7 @@ impl Slot {
             rounds.losers.judge(world, ledger, ids, Moment::Settled, !rounds.is_whole);
         }
         if rounds.next.bundles.is_empty() {
+            rounds.rested = None;
             self.held.replace(&[]);
         } else {
             self.begin_round(world, rounds, true);
@@ -482,6 +492,7 @@ impl Slot {
                 }
             }
             (Stage::Reading(round), _) => {
+                rounds.stragglers.note_progress(world.cx);
                 if !reading::hear(world.cx, round, ledger, response) {
                     rounds.refused(ledger);
                 }

@@ -136,7 +136,8 @@ impl Patience {
         if question == Question::Offer { usual_ms.max(self.commit.last_ms) } else { usual_ms }
     }
 
-    fn steady_ms(&self, cx: &Context, question: Question, ledger: Name) -> u64 {
+    /// What `ledger` has lately taken, but for one stall.
+    pub(super) fn steady_ms(&self, cx: &Context, question: Question, ledger: Name) -> u64 {
         self.times[question as usize].of(cx, ledger).map_or(0, Times::steady_ms)
     }
 
@@ -188,6 +189,11 @@ impl Patience {
     pub(super) fn is_worth_another_read(&self, cx: &Context, read_ms: u64) -> bool {
         let usual_ms = FACTOR * cx.network.round_timing(cx.round_ms()).read_ms;
         read_ms.min(self.commit.steady_ms()) > usual_ms
+    }
+
+    /// About how long it takes at best to commit an entry here, and then what follows from it on the ledgers.
+    pub(super) fn two_commits_ms(&self) -> u64 {
+        2 * self.commit.steady_ms()
     }
 
     /// How long a round of this `weight` is likely to take from its start until the ledgers have its offers, if

@@ -52,6 +52,7 @@ impl Slot {
             draft: mem::take(&mut rounds.next),
             begun_ms,
             is_review,
+            has_rested: rounds.rested.take().is_some_and(|weight| weight > 0),
             whole,
             ..Round::default()
         };
@@ -67,11 +68,15 @@ impl Slot {
         // No bundle fails on the answers alone, and the true leader refuses an offer on a false base. But that would
         // cost a whole round its slot.
         let unconfirmed = round.whole.is_none() || !cx.network.confirms_bases(round.draft.weight);
-        for copy in round.draft.lanes.iter_mut().map(|lane| &mut lane.copy).filter(|it| it.has_parts()) {
+        for lane in round.draft.lanes.iter_mut().filter(|it| it.copy.has_parts()) {
+            let (is_unsettled, copy) =
+                (round.whole.is_none() && rounds.is_unsettled(cx, lane), &mut lane.copy);
             let close_ms = round.whole.map_or(0, |it| it.extra_ms);
             let asking =
                 Asking { slot: round.slot, close_ms, unconfirmed, linked: 0, order: &self.check_order };
-            if copy.base().is_none() && !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger) {
+            if copy.base().is_none()
+                && (is_unsettled || !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger))
+            {
                 copy.end();
             } else if let Some(request) = copy.ask(asking) {
                 let call = ledgers.call(cx.host, copy.ledger, request, Asked::Round);
@@ -81,6 +86,7 @@ impl Slot {
         for ledger in rounds.patience.slow_ledgers(cx) {
             rounds.shares.entry(ledger).or_default().refusals = MAX_REFUSALS;
         }
+        rounds.stragglers.note_progress(cx);
     }
 
     /// Adds what has come since the `round` began, and reads for that too.
@@ -125,7 +131,9 @@ impl Slot {
                         .any(|(_, it)| !it.ledgers().iter().any(|&ledger| rounds.patience.awaits(ledger)))
             };
             let asked = (Question::Read, round.asked_ms);
-            let until_ms = rounds.patience.deadline_ms(cx, asked, round.work(), is_in_the_way);
+            let deadline_ms = rounds.patience.deadline_ms(cx, asked, round.work(), is_in_the_way);
+            let until_ms =
+                if round.has_rested { deadline_ms } else { deadline_ms.min(rounds.go_on_ms(cx, &round)) };
             if cx.host.uptime_ms() < until_ms {
                 rounds.stage = Stage::Reading(round);
                 return until_ms;
@@ -148,6 +156,7 @@ impl Slot {
         if is_too_late {
             rounds.give_up(cx, &round);
         } else {
+            rounds.stragglers.count(&round.draft);
             self.simulate_round(world, rounds, round);
         }
         u64::MAX
@@ -179,14 +188,17 @@ impl Slot {
         }
         rounds.line.renew();
         if has_linked {
-            rounds.stage = Stage::Logging(round, world.cx.host.uptime_ms());
+            let checked = round.draft.lanes.iter().filter(|it| it.is_used && it.copy.gives_verdicts);
+            rounds.last_checked = checked.map(|it| it.copy.ledger).collect();
+            round.proposed_ms = world.cx.host.uptime_ms();
+            rounds.stage = Stage::Logging(round);
         }
     }
 
     /// The round's entry has been applied.
     pub(crate) fn round_logged(&mut self, world: &mut World) {
         let rounds = &mut self.rounds;
-        let Stage::Logging(round, proposed_ms) = mem::take(&mut rounds.stage) else {
+        let Stage::Logging(round) = mem::take(&mut rounds.stage) else {
             unreachable!("a leader logs one round at a time");
         };
         // Its bundles may have been cancelled, or rounds may have been switched off.
@@ -201,7 +213,8 @@ impl Slot {
         };
         let is_first = split_round_number(number).is_none_or(|(_, index)| index == 0);
         cx.host.reach(if is_first { Point::AfterOpen } else { Point::AfterBatch });
-        rounds.stage = Stage::Voting(round, Voting::new(cx, number, Some(proposed_ms)));
+        let voting = Voting::new(cx, number, Some(round.proposed_ms));
+        rounds.stage = Stage::Voting(round, voting);
     }
 }
 

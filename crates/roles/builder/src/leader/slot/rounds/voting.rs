@@ -129,7 +129,7 @@ impl Rounds {
     fn has_others_waiting(&self) -> bool {
         let is_awaited =
             Vec::from_iter(self.next.lanes.iter().map(|it| self.patience.awaits(it.copy.ledger)));
-        self.next.bundles.iter().any(|it| !it.parts.iter().any(|&(lane, _)| is_awaited[usize::from(lane)]))
+        self.next.bundles.iter().any(|it| !it.is_on(&is_awaited))
     }
 }
 

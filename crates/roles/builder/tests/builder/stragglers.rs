@@ -1,0 +1,70 @@
+//! What a ledger that is slower than the others costs their bundles, and its own.
+
+use sb_group::Request;
+use sb_protocol::{Address, BundleId, Name, Step, Wallet};
+
+use crate::stage::{LEDGERS, Stage};
+
+/// Saves so many bundles on each pair of ledgers at one moment, and returns the last of each.
+fn save_together<const N: usize>(stage: &mut Stage, loads: [([Name; 2], usize); N]) -> [BundleId; N] {
+    let bundles = loads.map(|(ledgers, count)| {
+        let steps = |payer, _| ledgers.map(|it| Step::transfer(it, payer, Address([7; 20]), 1));
+        stage.sign(&Wallet::derive(0, "user", 0), count, steps)
+    });
+    stage.save_signed(&bundles.concat());
+    bundles.map(|it| it.last().unwrap().bundle.id(&stage.network).unwrap())
+}
+
+fn count(stage: &mut Stage, ledger: Name, is_counted: fn(&Request) -> bool) -> usize {
+    stage.ledger(ledger).asked.iter().filter(|(_, request)| is_counted(request)).count()
+}
+
+#[test]
+fn a_late_read_is_waited_for_only_if_many_of_the_rounds_bundles_need_it() {
+    for (on_slow, rounds, wait_ms) in [(1, 3, 0..=20), (20, 2, 30..=40)] {
+        let ([slow, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());
+        stage.ledger(slow).read_ms = 25;
+        // This takes the present beat, so that the rest are all staged before their round begins.
+        stage.wait_until(400);
+        stage.save([b, c]).unwrap();
+        stage.wait_until(420);
+        let [own, other] = save_together(&mut stage, [([slow, b], on_slow), ([b, c], 20)]);
+        stage.wait_until(440);
+        let waited_ms = stage.waits_ms(other);
+        assert!(wait_ms.contains(&waited_ms), "the others waited {waited_ms} ms for {on_slow}");
+        assert!(stage.waits_ms(own) <= 60);
+        assert_eq!(count(&mut stage, b, |it| matches!(it, Request::Round { .. })), rounds);
+    }
+}
+
+#[test]
+fn a_rare_bundle_of_a_ledger_that_always_reads_slowly_lands_beside_a_steady_load() {
+    for (read_ms, most_ms) in [(25, 160), (100, 520), (250, 1400)] {
+        let ([slow, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());
+        stage.ledger(slow).read_ms = read_ms;
+        for _ in 0..8 {
+            let (from_ms, own) = (stage.uptime_ms(), stage.save([slow, b]).unwrap());
+            while stage.is_pending(own) {
+                stage.save_many([b, c], 10);
+                assert!(stage.uptime_ms() <= from_ms + most_ms, "its reads take {read_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn bundles_are_staged_in_time_for_the_end_of_a_quick_round_that_follows_slow_ones() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    stage.wait_until(280);
+    stage.ledger(b).commit_ms = 140;
+    for _ in 0..2 {
+        let id = stage.save([a, b]).unwrap();
+        stage.waits_ms(id);
+    }
+    stage.ledger(b).commit_ms = 40;
+    let quick = stage.save([a, b]).unwrap();
+    stage.wait_ms(20);
+    let next = stage.save([a, b]).unwrap();
+    stage.waits_ms(quick);
+    assert!(stage.ledger(a).staged.contains_key(&next));
+}
