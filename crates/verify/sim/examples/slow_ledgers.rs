@@ -5,6 +5,8 @@
 //!
 //!     cargo run -p sb-sim --example slow_ledgers -- [WEATHER]...
 
+#![allow(clippy::print_stdout, reason = "it is a benchmark")]
+
 use std::{collections::BTreeMap, env};
 
 use sb_client::api::SendAndWait;

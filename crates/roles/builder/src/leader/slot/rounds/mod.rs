@@ -332,6 +332,9 @@ impl Slot {
     pub(super) fn advance_rounds(&mut self, world: &mut World, rounds: &mut Rounds) -> u64 {
         rounds.follow_time(world.cx);
         rounds.patience.give_up_on_the_silent(world.cx, world.ledgers);
+        if !matches!(rounds.stage, Stage::Voting(..)) && !rounds.is_deciding(world.cx) {
+            rounds.patience.note_votes_confirmed(world.cx);
+        }
         let wake_ms = match mem::take(&mut rounds.stage) {
             Stage::Reading(round) => self.await_round_reads(world, rounds, round),
             Stage::Voting(..) if Bug::LinkOpenBundle.is_planted() && rounds.whole.is_due(world.cx) => {

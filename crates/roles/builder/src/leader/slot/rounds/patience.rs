@@ -54,7 +54,9 @@ pub(super) struct Patience {
     times: [AnswerTimes; 2],
     /// How long the group takes to commit an entry and have it confirmed.
     commit: Times,
-    has_committed: bool,
+    commits: u64,
+    /// When the votes on the first round were proposed, until they are confirmed.
+    first_votes_ms: Option<u64>,
 }
 
 impl Patience {
@@ -77,10 +79,23 @@ impl Patience {
 
     pub(super) fn note_commit(&mut self, took_ms: u64) {
         // The first is all that there is to go by.
-        if !mem::replace(&mut self.has_committed, true) {
+        if self.commits == 0 {
             self.commit.note(took_ms);
         }
         self.commit.note(took_ms);
+        self.commits += 1;
+    }
+
+    /// A round's last votes have been proposed. If there has been only one commit, theirs shows whether that was a stall.
+    pub(super) fn note_votes_proposed(&mut self, cx: &Context) {
+        self.first_votes_ms = (self.commits == 1).then(|| cx.host.uptime_ms());
+    }
+
+    /// No round's votes are on their way through the log.
+    pub(super) fn note_votes_confirmed(&mut self, cx: &Context) {
+        if let Some(proposed_ms) = self.first_votes_ms.take() {
+            self.note_commit(cx.host.uptime_ms() - proposed_ms);
+        }
     }
 
     pub(super) fn awaits_any(&self) -> bool {

@@ -112,7 +112,7 @@ impl Rounds {
     }
 
     /// Whether the last round's decisions have yet to be sent. A ledger answers a read only after those that came before it.
-    fn is_deciding(&self, cx: &Context) -> bool {
+    pub(super) fn is_deciding(&self, cx: &Context) -> bool {
         self.deciding.is_some() || cx.confirmed_index() < self.decided_index
     }
 

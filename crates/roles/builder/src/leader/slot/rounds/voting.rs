@@ -172,6 +172,7 @@ impl Slot {
         }
         voting.wait = Wait::Over;
         rounds.length.note(now_ms - round.begun_ms);
+        rounds.patience.note_votes_proposed(world.cx);
         world.cx.host.observe("round_voted_ms", now_ms - offered_ms);
         let late = rounds.patience.stop_waiting();
         // An earlier release's leader may have told outcomes, and left their booking to a later entry.
