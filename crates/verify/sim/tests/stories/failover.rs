@@ -105,6 +105,25 @@ fn bundles_land_whatever_delay_a_ledgers_leader_gains_at_20_ms_each_way() {
     }
 }
 
+/// Under load a busy connection is now and then overtaken by an idle one.
+#[test]
+fn a_far_leader_stays_though_its_callers_direct_way_is_slow_for_moments() {
+    let network = Network { delay_ms: 30, ..Story::network(&THREE_LEDGERS) };
+    let mut story = Story::start(0, network, genesis(2, 1000));
+    story.wait_ms(4000);
+    let (leader, hand_overs) = (story.leader(CASH), story.times_reached(Point::HandedOver));
+    for _ in 0..12 {
+        story.delay_by(move |from, to| if to == leader && from.group != CASH { 450 } else { 30 });
+        story.wait_ms(400);
+        story.delay_by(|_, _| 30);
+        let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+        story.send(&bundle).unwrap();
+        story.wait_ms(3300);
+    }
+    assert!(story.times_reached(Point::RelayedCall) > 0);
+    assert_eq!(story.times_reached(Point::HandedOver), hand_overs);
+}
+
 #[test]
 fn changes_of_leader_do_not_put_never_off() {
     for hand_overs in [0, 40] {
