@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use sb_group::{Delay, FairQueue, Holding, Rule, Window, WindowSize, forecast_ms};
 use sb_protocol::{Load, NodeId, Refusal, SignedBundle};
 
-use super::{lull::Lull, surge::Surge};
+use super::{lull::Lull, surge::Surge, usual::UsualTime};
 use crate::sends::SendTag;
 
 /// The leader has as much as it answers in this time, which covers the pause in which it cuts and seals.
@@ -58,6 +58,7 @@ pub(crate) struct Intake {
     delay: Delay,
     surge: Option<Surge>,
     lull: Lull,
+    usual_time: UsualTime,
     takes_singles: bool,
     /// Whether an answer has taken longer than a window should, and none has been prompt with nothing queued since.
     is_behind: bool,
@@ -84,6 +85,7 @@ impl Intake {
             delay: Delay::default(),
             surge: None,
             lull: Lull::default(),
+            usual_time: UsualTime::default(),
             takes_singles,
             is_behind: false,
             served_ms: None,
@@ -168,7 +170,8 @@ impl Intake {
         } else {
             LEAST_WINDOW
         });
-        WindowSize { queue_ms: self.delay.allowed(WINDOW_MS), least }
+        let unevenness_ms = self.usual_time.get_ms().saturating_sub(self.window.round_trip_ms());
+        WindowSize { queue_ms: WINDOW_MS.min(self.delay.allowed(WINDOW_MS) + unevenness_ms), least }
     }
 
     pub(crate) fn has_queue(&self) -> bool {
@@ -224,6 +227,9 @@ impl Intake {
             self.pressed_since_ms = self.pressed_since_ms.or(self.has_queue().then_some(self.led_ms));
             let took_ms = self.waited_ms(led_ms);
             self.window.time(took_ms, had_no_queue);
+            if !self.has_queue() && !self.delay.is_overloaded() {
+                self.usual_time.note(took_ms, self.led_ms);
+            }
             self.is_behind =
                 took_ms > self.window.round_trip_ms() + WINDOW_MS || self.is_behind && self.has_queue();
         }

@@ -3,4 +3,5 @@
 pub(crate) mod intake;
 mod lull;
 mod surge;
+mod usual;
 pub(crate) mod waste;

@@ -47,7 +47,17 @@ fn play_seconds(leader: &Leader, rates_per_s: &[&[u64]]) -> Vec<Vec<Second>> {
 fn play_with_stalls(
     leader: &Leader,
     rates_per_s: &[&[u64]],
-    mut is_stalled: impl FnMut(u64) -> bool,
+    is_stalled: impl Fn(u64) -> bool,
+) -> Vec<Vec<Second>> {
+    play_unevenly(leader, rates_per_s, is_stalled, |_| 0)
+}
+
+/// The same, with answers that are `slower_ms` by the time of their calls.
+fn play_unevenly(
+    leader: &Leader,
+    rates_per_s: &[&[u64]],
+    is_stalled: impl Fn(u64) -> bool,
+    slower_ms: impl Fn(u64) -> u64,
 ) -> Vec<Vec<Second>> {
     let (mut stage, mut calls, mut queue, mut work) = (Stage::new(), Vec::new(), VecDeque::new(), 0);
     let mut seconds = vec![vec![Second::default(); rates_per_s.len()]; rates_per_s[0].len()];
@@ -65,7 +75,8 @@ fn play_with_stalls(
         if now_ms % 1000 == 0 {
             stage.notify(MONEY, mem::take(&mut outcomes));
         }
-        queue.extend(stage.all_asked(MONEY).into_iter().map(|asked| (now_ms + leader.latency_ms, asked)));
+        let due_ms = now_ms + leader.latency_ms + slower_ms(now_ms);
+        queue.extend(stage.all_asked(MONEY).into_iter().map(|asked| (due_ms, asked)));
         let runs = !is_stalled(now_ms) && now_ms % 1000 >= leader.pause_ms;
         if runs && queue.front().is_some_and(|&(due_ms, _)| due_ms <= now_ms) {
             work += (leader.capacity_per_s * TICK_MS / (1000 - leader.pause_ms)) as usize;
@@ -205,6 +216,16 @@ fn a_leader_is_not_judged_by_the_rate_that_it_was_offered_before_a_stall() {
     let is_stalled = |ms| (1000..1550).contains(&ms) || ms > 1550 && ms % 150 < 50;
     let seconds = &play_with_stalls(&leader, &[&[3_500], &[10_500], &[7_000], &[7_000]], is_stalled)[0];
     assert!(seconds.iter().all(|it| it.refused == 0 && it.longest_wait_ms < 900), "{seconds:?}");
+}
+
+/// Its quickest answers came while the network was idle. Since then they have waited for rounds, whatever it was sent.
+#[test]
+fn refusals_end_with_a_stall_though_the_leaders_answers_are_usually_far_slower_than_their_best() {
+    let leader = Leader { capacity_per_s: 13_000, latency_ms: 60, pause_ms: 0 };
+    let (is_stalled, slower_ms) = (|ms| (6000..7200).contains(&ms), |ms| if ms < 200 { 0 } else { 90 });
+    let seconds = &play_unevenly(&leader, &[&[8_000][..]; 12], is_stalled, slower_ms)[0];
+    let refused = Vec::from_iter(seconds.iter().map(|it| it.refused));
+    assert!(refused[6] > 0 && refused[9..].iter().all(|&it| it == 0), "{refused:?}");
 }
 
 #[test]
