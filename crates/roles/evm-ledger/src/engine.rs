@@ -160,8 +160,8 @@ impl Engine for EvmEngine {
         landings
     }
 
-    fn rehearse(&self, singles: &mut dyn Iterator<Item = &CheckedBundle>) -> usize {
-        self.evm.rehearse(&self.present(), self.next_block(), singles)
+    fn rehearse(&self, bundles: &mut dyn Iterator<Item = &CheckedBundle>) -> usize {
+        self.evm.rehearse(&self.present(), self.next_block(), bundles)
     }
 
     fn begin_batch(&mut self, link: LinkAt) {

@@ -96,6 +96,7 @@ impl Evm {
     /// Tries `parts` in line, and holds nothing. Any subset of the *yeses* can then be held, in any order.
     pub fn check(&self, world: &dyn World, block: BlockTime, parts: &[&CheckedBundle]) -> Vec<Verdict> {
         let (mut machine, mut room) = (Machine::new(&self.config, world, block), self.room_in(block));
+        self.warm(world, parts.iter().copied());
         let mut trials: Vec<_> =
             parts.iter().map(|part| Some(self.try_part(&mut machine, part, &mut room))).collect();
         let claims: Vec<_> = trials.iter().flatten().map(Trial::claims).collect();
@@ -133,9 +134,7 @@ impl Evm {
         // reserved cost nothing. Their number has a bound of its own.
         let mut fuel_in_vain = 0;
         let mut verdicts = Vec::with_capacity(parts.len());
-        let kept = self.rehearsals.under(&self.config);
-        Rehearsal::warm(world, parts.iter().filter_map(|part| kept.get(&part.id)));
-        drop(kept);
+        self.warm(world, parts.iter().copied());
         for part in parts {
             let (holds, shared_before) = (Layers(&[&self.holds]), room.fuel.budget.shared);
             let mut tank = Tank::new(if fuel_in_vain < FUEL_FOR_ROWS_IN_VAIN { u64::MAX } else { 0 });
@@ -165,8 +164,8 @@ impl Evm {
     pub fn settle(&mut self, world: &dyn World, parts: &[Decided]) -> Settled {
         let (mut machine, mut settled) =
             (Machine::new(&self.config, world, BlockTime::default()), Settled::default());
+        self.warm(world, parts.iter().map(|part| part.bundle));
         let mut kept = self.rehearsals.under(&self.config);
-        Rehearsal::warm(world, parts.iter().filter_map(|part| kept.get(&part.bundle.id)));
         for &Decided { bundle, is_committed } in parts {
             let held = self.open.remove(&bundle.id).expect("a part that is settled was held");
             let Held { block, shared_fuel, .. } = held;
@@ -218,6 +217,11 @@ impl Evm {
         let mut settled = if held.is_empty() { Settled::default() } else { self.settle(world, &held) };
         settled.owed.extend(still_owed);
         settled
+    }
+
+    fn warm<'a>(&self, world: &dyn World, parts: impl Iterator<Item = &'a CheckedBundle>) {
+        let kept = self.rehearsals.under(&self.config);
+        Rehearsal::warm(world, Vec::from_iter(parts.filter_map(|part| kept.get(&part.id))).into_iter());
     }
 
     /// The room for more parts in `block`. It follows from the open parts, so a restart keeps it.

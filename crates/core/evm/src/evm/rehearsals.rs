@@ -1,4 +1,4 @@
-//! Runs each transaction once where it can: a single before its cut, and a part at its first check or hold.
+//! Runs each transaction once where it can: a single before its cut, and a part before or at its first check or hold.
 //!
 //! No answer depends on what is kept here, so replicas need not keep the same. Journal: journal/evm-rehearsals.md.
 
@@ -19,14 +19,15 @@ use crate::{
         fuel::{Budget, MAX_WEIGHT_PER_BLOCK},
         rehearsal::Rehearsal,
         state::Seen,
+        transaction::Transaction,
     },
 };
 
 /// One call of [`Evm::rehearse`] ends after so much fuel: about two dozen transfers, or a third of a millisecond.
 const FUEL_AT_A_TIME: u64 = 120_000;
-/// What a single counts for besides, whether it runs or not.
-const FUEL_PER_SINGLE: u64 = 500;
-/// A heavier single has the fuel to hold up the thread.
+/// What each counts for besides, whether it runs or not.
+const FUEL_FOR_EACH: u64 = 500;
+/// A heavier one has the fuel to hold up the thread.
 const MAX_WEIGHT: usize = 8;
 
 /// What has been rehearsed since the last cut. A copy is empty.
@@ -102,24 +103,26 @@ impl Kept {
 }
 
 impl Evm {
-    /// Runs the first few `singles` for the cut of `block`, which is then quicker. Returns how many it has dealt with.
+    /// Runs the first few `bundles` for `block`. Their cut or check is then quicker. Returns how many it has dealt with.
     pub fn rehearse<'a>(
         &self,
         world: &dyn World,
         block: BlockTime,
-        singles: impl Iterator<Item = &'a CheckedBundle>,
+        bundles: impl Iterator<Item = &'a CheckedBundle>,
     ) -> usize {
         let (mut machine, mut budget) = (Machine::new(&self.config, world, block), Budget::new(0));
         let (mut kept, mut count) = (self.rehearsals.under(&self.config), 0);
-        for single in singles {
+        for bundle in bundles {
             if budget.spent >= FUEL_AT_A_TIME || !kept.has_room() {
                 break;
             }
-            (count, budget.spent) = (count + 1, budget.spent + FUEL_PER_SINGLE);
-            if single.weight() <= MAX_WEIGHT
-                && let Some(rehearsal) = self.rehearse_one(&mut machine, single, &mut budget)
+            (count, budget.spent) = (count + 1, budget.spent + FUEL_FOR_EACH);
+            let weight = bundle.bundle.weight_on(self.config.ledger);
+            if weight <= MAX_WEIGHT
+                && kept.get(&bundle.id).is_none()
+                && let Some(rehearsal) = self.rehearse_one(&mut machine, bundle, &mut budget)
             {
-                kept.add(single.id, single.weight(), rehearsal);
+                kept.add(bundle.id, weight, rehearsal);
             }
         }
         count
@@ -133,10 +136,13 @@ impl Evm {
     fn rehearse_one(
         &self,
         machine: &mut Machine,
-        single: &CheckedBundle,
+        checked: &CheckedBundle,
         budget: &mut Budget,
     ) -> Option<Rehearsal> {
-        let transaction = self.transaction_of(&single.bundle).ok()?;
+        let transaction = match checked.bundle.only_ledger() {
+            Some(_) => self.transaction_of(&checked.bundle).ok()?,
+            None => Transaction::of_part(&checked.bundle, &self.config).ok()?,
+        };
         let mut assumed = Seen::default();
         // Its sender's earlier nonces may land in the same cut.
         if let Some(raw) = transaction.raw() {
@@ -144,6 +150,6 @@ impl Evm {
             assumed.accounts.push((raw.caller, Account { nonce: account.nonce.max(raw.nonce), ..account }));
         }
         let (claims, seen) = machine.rehearse(&transaction, assumed, budget).ok()?;
-        Some(machine.keep(single, transaction, claims, seen?))
+        Some(machine.keep(checked, transaction, claims, seen?))
     }
 }

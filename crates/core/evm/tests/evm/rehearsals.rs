@@ -15,8 +15,8 @@ fn pay(nonce: u64, amount: u64) -> TxEip1559 {
     TxEip1559 { nonce, to: MONEY.into(), input, max_priority_fee_per_gas: 1, ..Default::default() }
 }
 
-fn rehearse(ledger: &Ledger, singles: &[CheckedBundle]) {
-    assert_eq!(ledger.evm.rehearse(&ledger.world, ledger.block, singles.iter()), singles.len());
+fn rehearse(ledger: &Ledger, bundles: &[CheckedBundle]) {
+    assert_eq!(ledger.evm.rehearse(&ledger.world, ledger.block, bundles.iter()), bundles.len());
 }
 
 /// The verdicts of a cut, which must be that of a replica without rehearsals, and how many singles it has replayed.
@@ -70,11 +70,12 @@ fn a_single_is_run_again_in_another_block_and_under_other_rules() {
 }
 
 #[test]
-fn a_mint_is_run_for_its_check_and_again_only_if_another_has_taken_its_number() {
+fn a_mint_is_run_ahead_of_its_check_and_again_only_if_another_has_taken_its_number() {
     let mut ledger = Ledger::small();
     let parts = [0, 1].map(|user| ledger.part([ledger.buy(user)]));
+    rehearse(&ledger, &parts);
     assert_eq!([ledger.check(&parts), ledger.hold(&parts)], [[Yes, Yes], [Yes, Yes]]);
-    assert_eq!(ledger.evm.replays(), 2);
+    assert_eq!(ledger.evm.replays(), 4);
     ledger.settle(&parts, true);
-    assert_eq!(ledger.evm.replays(), 3);
+    assert_eq!(ledger.evm.replays(), 5);
 }

@@ -44,6 +44,11 @@ pub trait Leader: Sized {
     /// Says by which rule there is no room for a bundle, if there is none. It is asked once for each.
     fn find_room(&mut self, cx: &Context<Self>, applicant: Applicant) -> Result<(), Rule>;
 
+    /// Does a little of its own [work ahead](sb_host::Process::work_ahead), which comes before its core's. Says whether it had any.
+    fn work_ahead(&mut self, _core: &Self::RoleState) -> bool {
+        false
+    }
+
     /// Whether to take in more of busy senders' bundles now. If not, their calls wait a little, and so their gateways send less.
     fn is_ready_for_more(&self) -> bool {
         true

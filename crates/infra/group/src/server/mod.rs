@@ -364,7 +364,8 @@ impl<L: Leader> Process for Server<L> {
     }
 
     fn work_ahead(&mut self) -> bool {
-        self.replica.machine_mut().is_some_and(|machine| machine.core.work_ahead())
+        let Some(GroupMachine { core, .. }) = self.replica.machine_mut() else { return false };
+        self.lead.as_mut().is_some_and(|(lead, _)| lead.role.work_ahead(core)) || core.work_ahead()
     }
 
     fn hung_up(&mut self, host: &mut dyn Host, peer: NodeId) {

@@ -152,9 +152,12 @@ impl History {
         Ok(answer)
     }
 
-    /// The state of some fate of the open parts. A rehearsal on any state must do no harm.
-    fn stage(&self) -> MemoryWorld {
-        self.fates[self.bundles_made as usize % self.fates.len()].to_world()
+    /// It takes the state of some fate of the open parts, since a rehearsal on any state must do no harm.
+    fn rehearse(&self, mut bundles: &[CheckedBundle]) {
+        let world = self.fates[self.bundles_made as usize % self.fates.len()].to_world();
+        while !bundles.is_empty() {
+            bundles = &bundles[self.evm.rehearse(&world, self.block, bundles.iter())..];
+        }
     }
 
     /// Call this whenever the judge's settled state or its open parts have changed.

@@ -10,7 +10,7 @@ impl History {
     /// Offers a batch of parts.
     pub fn hold(&mut self, parts: &[CheckedBundle]) -> Result<Vec<Verdict>, Breach> {
         let (block, batch) = (self.block, Vec::from_iter(parts));
-        self.evm.judge(&self.stage(), block, &batch);
+        self.rehearse(parts);
         let verdicts = self.command(|evm, world| evm.hold(world, block, &batch))?;
         for (part, verdict) in parts.iter().zip(&verdicts) {
             if *verdict == Verdict::Yes {
@@ -36,6 +36,7 @@ impl History {
         choose: impl FnOnce(&mut Vec<CheckedBundle>),
     ) -> Result<(), Breach> {
         let (block, batch) = (self.block, Vec::from_iter(parts));
+        self.rehearse(parts);
         let verdicts = self.command(|evm, world| evm.check(world, block, &batch))?;
         let mut accepted = Vec::new();
         for (part, verdict) in parts.iter().zip(&verdicts) {

@@ -17,10 +17,7 @@ impl History {
     /// Cuts a block with these singles.
     pub fn cut(&mut self, singles: &[CheckedBundle]) -> Result<Vec<Verdict>, Breach> {
         let (block, due) = (self.block, Vec::from_iter(singles));
-        let (stage, mut rehearsed) = (self.stage(), 0);
-        while rehearsed < singles.len() {
-            rehearsed += self.evm.rehearse(&stage, block, singles[rehearsed..].iter());
-        }
+        self.rehearse(singles);
         let landed = self.command(|evm, world| evm.land(world, block, &due))?;
 
         let (mut line, mut early, mut receipts) =
