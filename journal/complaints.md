@@ -38,6 +38,22 @@ The stories are in `lossy_leader.rs` and `stories/failover.rs`.
 | It keeps its own relay for a new leader, and complains of a detour only if the slot has no time for it | Still failed: after 3 s it went back to the direct way in the middle of a slot. |
 | A direct way that comes and goes must first answer every ping for 3 s | Passed. |
 
+## Hand-overs that mended nothing
+
+`nation` at 250,000 tx/s, which overloaded it, had 670 elections. Lateness was the reason for 356, and a gateway's detour for 79. The machines' samples cover 295 of the first kind:
+
+| | for lateness | by the leader's own lag |
+| --- | --- | --- |
+| hand-overs | 295 | 63 |
+| with a relayed call in that second | 216 | 30 |
+| median share that neighbours took in the next 10 s: the host that was left, the new one | 6%, 3% | 17%, 5% |
+
+Under load, a pong on a busy connection is now and then overtaken by one through an idle follower. The caller then keeps that detour for 3 s, and any complaint in that time moved the lead to the follower.
+**So a caller on a detour now complains only once the direct way has been silent** for 225 ms and a round trip. A way that still answers was slow, and will be again from the next leader.
+This has been seen in a story, and **not on those machines**. It puts off the hand-over after a real cut by that time.
+
+Moves by lag were left as they are. At 75,000 tx/s there were two a second, from hosts that then lost a median of 23% to hosts that lost 9%.
+
 ## A leader that commits nothing
 
 A machine that is heard for 25 ms in every 50 gets each ping through, and no entry together with its acknowledgement. [An earlier attempt](bugs/39-failure-detectors.md) could not tell that from slow disks.

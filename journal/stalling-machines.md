@@ -40,6 +40,22 @@ In [the last ten minutes](runs/cloud.md#the-runs), with both, the stalling host 
 
 The thread first woke every 25 ms, which cost 0.16 cores for 60 replicas on those machines, or 70 µs a waking. It now sleeps for 50 ms on average, and took 0.07 cores for 93 replicas. With naps of exactly that length it missed every one of a series of stalls that came each 163 ms, so their lengths are drawn.
 
+## Time spent waiting for a core: not counted
+
+In the last run, core threads on the busiest hosts waited for a core for 19 to 32% of the time, while another host was 22% busy. That run's samples show what would happen if those waits were added to the lag.
+
+| ms a second that a core thread waited | leaders | followers |
+| --- | --- | --- |
+| on a host that was 70% busy | 187 to 228 | 23 to 63 |
+| on one that was 38% busy | 43 to 83 | 50 to 77 |
+
+The followers on the first host were of quiet ledgers, and those on the second of busy ones. A thread waits in proportion to how often it wakes, so **the figure follows the replica's own work as well as its host's**.
+It would have moved 18 of the 31 leaders at once, six of them to one host, and a lead that makes its host busy would then move again. On one shared machine, a leader would look worse than its followers.
+
+The share of the host that *other* processes use does not change with the lead, and on one machine is least for the leader. It would have left the builder's leader where it was (42%), and moved its three smaller neighbours (62 to 64%).
+It was not built either. Replicas report one figure, and a leader goes only if its own is twice a peer's. So a sound host that is merely busy would no longer look clearly better than a robbed one, and `cloud`'s busiest ledger has just those two left.
+That needs a second figure in the replicas' reports, and a way for one host's groups to leave one at a time. Until then, an operator places the busiest leaders.
+
 ## What is left
 
 - Once a zone is lost, every commit needs both replicas and both archives that are left, stalling or not.

@@ -156,7 +156,8 @@ bought, waits for the next slot. So does one that needs a credit of another buil
 | ends, so that its connections close | at once |
 | falls silent | after 200 ms, or up to 400 ms if leaders have lately been busy |
 | loses messages, or goes on sending and answers no ping | when a majority agrees that its link is clearly worse than theirs |
-| cannot hear, or is slow | when it tells one of them to |
+| is slow | when it tells one of them to |
+| cannot hear | when it tells one of them to, if that one hears a majority without it. Otherwise when it has [fallen silent](../a-leader-that-nobody-can-replace.md) |
 | keeps losing its callers' calls, or is too far or too late for them | when it tells one of them to. It does once more gateways complain than are served, or more builder groups, and then not again for 3 s, doubling up to 96 s |
 
 The winner tells its callers at once, and goes on with the slot when they have had time to send their calls again.

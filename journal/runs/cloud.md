@@ -106,6 +106,6 @@ The audit of ten minutes took 6 minutes of 8 cores, 17 GB of memory and 25 GB of
 ## Not explained
 
 - In run F, in a dozen seconds between 345 and 517, over 1% of the singles took 2 to 4.6 s, and the longest 5.6. Bundles and the singles that are never raw were not touched. A driver was up to 2.8 s late, which counts in the waits, so the cause may lie there.
-- Nearly all of F's refusals fell in seconds 568 to 572. The busiest EVM ledger's sound leader heard no majority and stepped down, as in run E, and the replica that we rob led for 3 s. Why it fell silent was not traced.
+- Nearly all of F's refusals fell in seconds 568 to 572. The busiest EVM ledger's sound leader heard no majority and stepped down, as in run E, and the replica that we rob led for 3 s. [That is mended](../a-leader-that-nobody-can-replace.md).
 - In run C one or more reads took 30 s, until the zone was back.
 - In run B, mints waited for up to 17.6 s while their ledger's leader was on the robbed host, and other bundles for under 4 s.
