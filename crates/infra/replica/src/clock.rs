@@ -121,7 +121,7 @@ impl Clock {
     }
 
     /// The offset of the median of the voters' `clocks`, at the uptime `now_ms`.
-    pub(crate) fn median(&self, mut clocks: Vec<VoterClock>, now_ms: u64) -> Option<i64> {
+    pub(crate) fn median(&self, clocks: &mut [VoterClock], now_ms: u64) -> Option<i64> {
         clocks.sort_unstable_by_key(|clock| clock.offset_ms);
         let middle = [clocks[clocks.len().checked_sub(1)? / 2], clocks[clocks.len() / 2]];
         let are_apart = middle[0].offset_ms.abs_diff(middle[1].offset_ms) > APART_MS;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use sb_host::Host;
 
-use super::Consensus;
+use super::{Consensus, Few};
 use crate::{
     Standing,
     log::Position,
@@ -173,7 +173,7 @@ impl Consensus {
         // A learner's word is not one of the majority's.
         let own = self.members.voters.contains(&self.me()).then_some(applied);
         let agreed = self.other_voters().filter_map(|voter| Some(peers.get(&voter)?.agrees_up_to));
-        let mut agreed: Vec<u64> = agreed.chain(own).collect();
+        let mut agreed: Few<u64> = agreed.chain(own).collect();
         agreed.sort_unstable();
         let by_majority = agreed.into_iter().nth_back(self.members.majority() - 1);
         self.comparisons.confirmed = confirmed.max(by_majority.unwrap_or(0));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sb_host::Host;
 
-use super::{Consensus, raft_id};
+use super::{Consensus, Few, raft_id};
 use crate::{
     Standing,
     clock::{VoterClock, foreseen_offset_ms},
@@ -178,7 +178,7 @@ impl Consensus {
     }
 
     /// The steady clocks of the voters that have been heard, each less this process's uptime.
-    fn voters_clocks(&self, now_ms: u64) -> Vec<VoterClock> {
+    fn voters_clocks(&self, now_ms: u64) -> Few<VoterClock> {
         let clock = |&voter: &u16| {
             if voter == self.me() {
                 Some(VoterClock {
@@ -200,7 +200,9 @@ impl Consensus {
 
     /// The group's time less this process's uptime.
     pub(crate) fn group_offset_ms(&self, now_ms: u64) -> i64 {
-        self.clock.median(self.voters_clocks(now_ms), now_ms).unwrap_or_else(|| self.clock.offset_ms(now_ms))
+        self.clock
+            .median(&mut self.voters_clocks(now_ms), now_ms)
+            .unwrap_or_else(|| self.clock.offset_ms(now_ms))
     }
 
     pub(crate) fn foreseen_offset_ms(&self, now_ms: u64) -> Option<i64> {

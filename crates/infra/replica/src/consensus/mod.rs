@@ -59,6 +59,9 @@ const LATE_MS: u64 = 50;
 /// A leader that was later than this was frozen, and not busy.
 const MAX_BUSY_MS: u64 = 400;
 
+/// One for each member or archive, in a list that every turn makes anew.
+type Few<T> = smallvec::SmallVec<[T; 5]>;
+
 /// How the machine stands, as far as consensus cares.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Local {

@@ -7,7 +7,10 @@ use sb_host::{Channel, Host};
 use sb_protocol::{ArchiveSet, GroupKey, Keyring, NodeId, wire};
 
 use super::stream::Stream;
-use crate::archive::{Ask, Incarnations, Paused, Report, Request, SignedFence, ToArchive};
+use crate::{
+    archive::{Ask, Incarnations, Paused, Report, Request, SignedFence, ToArchive},
+    consensus::Few,
+};
 
 /// An archive that has not answered for this long is taken to be away. It is asked more than twice meanwhile.
 const SILENCE_MS: u64 = 2_500;
@@ -123,7 +126,7 @@ impl Archives {
     /// The same, for a `figure` that depends on whose report it is.
     pub(super) fn by_majority_of(&self, figure: impl Fn(NodeId, &Report) -> Option<u64>) -> Option<u64> {
         let figures = self.reports().filter_map(|(id, report)| Some((id, report, figure(id, report)?)));
-        let mut figures = Vec::from_iter(figures);
+        let mut figures = Few::from_iter(figures);
         figures.sort_unstable_by_key(|it| it.2);
         let is_reached = |&&(id, report, least): &&(NodeId, &Report, u64)| {
             let backers =
@@ -153,7 +156,7 @@ impl Archives {
     /// The round trip to the nearest majority of those that answer.
     pub(crate) fn majority_round_trip_ms(&self, now_ms: u64) -> Option<u64> {
         let answering = self.seats.values().filter(|seat| seat.recent_report(now_ms).is_some());
-        let mut round_trips_ms = Vec::from_iter(answering.map(Seat::round_trip_ms));
+        let mut round_trips_ms = Few::from_iter(answering.map(Seat::round_trip_ms));
         round_trips_ms.sort_unstable();
         round_trips_ms.get(self.set.majority() - 1).copied()
     }
