@@ -65,6 +65,8 @@ A bundle's failure must be true in the chain, and also with the singles that had
 
 Eight deliberate bugs each fail a story. `spend-early-credit` at first did not: the hidden credit kept the builder from offering the part. The model check has no early singles.
 
+[A later trial](early-singles-and-bundles.md) traced what bundles lose by them, and made the rule for cells finer.
+
 ## Not done
 
 - EVM ledgers. A raw transaction that is sent again could at least hear at once that its nonce is used.

@@ -74,4 +74,4 @@ Only `packages` have a step that lists an item, and the singles of `listings` wr
 By [rule E2](../../docs/internals/protocol.md#early-singles), a part cannot use a cell that an early single has changed in that slot. Rule E4 protects only cells that parts have used lately, so it cannot prevent a first meeting.
 That cause is inferred from the streams and the code. No such bundle was followed step by step.
 
-Fewer than one bundle in a thousand waits so, but bundles do lose something by early singles. `singles_wait_for_cut` on a marketplace should end it, at the price of that ledger's singles. Scenarios cannot set that policy, so this was not measured.
+Fewer than one bundle in a thousand waits so, but bundles do lose something by early singles. `singles_wait_for_cut` on a marketplace should end it, at the price of that ledger's singles. Scenarios could not set that policy then. [A later trial](../early-singles-and-bundles.md) confirmed the cause, and removed it.

@@ -4,7 +4,7 @@ use hashbrown::{HashMap, HashSet};
 use sb_execution::{CellView, Holds, Key, Range, View};
 use sb_protocol::{Address, MAX_AMOUNT};
 
-/// An engine fills in whichever fields suit its state. Only the leader keeps one, and no answer becomes wrong by it.
+/// An engine fills in whichever fields suit its state. Only the leader keeps one, and no reason becomes false by it.
 #[derive(Default)]
 pub struct Ahead {
     /// What those singles that succeed as things stand add to each counter, all together. A bundle comes after all of them,

@@ -40,7 +40,7 @@ pub struct Shape {
     /// The time between rounds, if not a new network's usual one.
     pub round_ms: Option<u64>,
     // Gain: see `StandardPolicy::singles_wait_for_cut`. Empty because scenarios measure what a node does by default. Fill it
-    // to measure what early singles cost bundles. Journal: journal/early-singles.md.
+    // to measure what early singles cost bundles. Journal: journal/early-singles-and-bundles.md.
     /// The ledgers, or families of ledgers, whose policy has `singles_wait_for_cut`.
     pub singles_wait_for_cut: Vec<Name>,
     /// The one-way delay between any two nodes.
