@@ -4,6 +4,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 
 ## Figures
 
+- [The cost of a transaction: profiles, messages, and who waits for a core](the-cost-of-a-transaction.md)
 - [Figures of sheets and early singles](figures-of-sheets.md)
 - [Figures of 0.4.0, and of 0.3.0 before it](figures-of-0.4.0.md)
 - [Figures from the builds before the final one](figures-before-the-last.md), and [older reports](reports)
