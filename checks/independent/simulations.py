@@ -36,4 +36,6 @@ def simulations_are_true(history):
 
 
 def a_failure_is_hidden(history):
-    next(call for call in history.answered["sb_simulate"] if call["result"].get("failure"))["result"]["failure"] = None
+    """With rounds, an `asOf` spans several states, so this takes a bundle that succeeds in none."""
+    results = (call["result"] for call in history.answered["sb_simulate"])
+    next(result for result in results if (result.get("failure") or {}).get("reason") in ("money_not_accepted", "wrong_payee"))["failure"] = None
