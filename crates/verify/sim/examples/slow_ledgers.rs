@@ -34,11 +34,13 @@ enum Freeze {
     Turns(u64, u64),
     /// Never, but all that it sends to the builder group takes so many ms longer.
     Far(u64),
+    /// Never, but each of its writes takes so many ms.
+    Disk(u64),
 }
 
 /// Each with the places of the groups that freeze. The ledgers after the first two are ever less busy.
-fn weathers() -> [(&'static str, Vec<(usize, Freeze)>); 7] {
-    use Freeze::{AtCut, Far, Turns};
+fn weathers() -> [(&'static str, Vec<(usize, Freeze)>); 9] {
+    use Freeze::{AtCut, Disk, Far, Turns};
     let busy = |more: &[(usize, Freeze)]| {
         let ledgers = (0..LEDGERS).flat_map(|it| [(it, AtCut(15)), (it, Turns(6, 30))]);
         ledgers.chain([(BUILDER, Turns(4, 100))]).chain(more.iter().copied()).collect()
@@ -50,6 +52,8 @@ fn weathers() -> [(&'static str, Vec<(usize, Freeze)>); 7] {
         ("robbed", busy(&[(6, Turns(40, 10)), (9, Turns(40, 10))])),
         ("robbed-busiest", busy(&[(2, Turns(40, 10))])),
         ("far", busy(&[(0, Far(30)), (9, Far(30))])),
+        ("slow-disks", busy(&[(9, Disk(40)), (11, Disk(60))])),
+        ("starved", busy(&[(9, Disk(250)), (11, Disk(350))])),
         ("stalls", busy(&[(5, Turns(120, 1)), (8, Turns(120, 1)), (11, Turns(120, 1))])),
     ]
 }
@@ -75,6 +79,11 @@ fn run(seed: u64, freezes: &[(usize, Freeze)]) -> Vec<(u64, bool)> {
     };
     let far_ms = BTreeMap::from_iter(freezes.iter().filter_map(far));
     story.delay_by(move |from, to| 1 + far_ms.get(&from.group).filter(|_| to.group == builder).unwrap_or(&0));
+    for &(place, freeze) in freezes {
+        if let Freeze::Disk(ms) = freeze {
+            story.members(groups[place]).into_iter().for_each(|id| story.slow_disk(id, ms));
+        }
+    }
     let is_slow = |place| place < 2 || freezes.iter().filter(|it| it.0 == place).count() > 2;
     let (mut below, mut frozen_until_ms) = (dice(seed), [0; LEDGERS + 1]);
     let (mut calls, mut waits, until_ms) = (Vec::new(), Vec::new(), story.now_ms() + DURATION_MS);
@@ -84,7 +93,7 @@ fn run(seed: u64, freezes: &[(usize, Freeze)]) -> Vec<(u64, bool)> {
             let (duration_ms, begins) = match freeze {
                 Freeze::AtCut(ms) => (ms, now_ms % 1000 == 2),
                 Freeze::Turns(ms, times) => (ms, below(1000) < times),
-                Freeze::Far(_) => continue,
+                Freeze::Far(_) | Freeze::Disk(_) => continue,
             };
             if begins {
                 frozen_until_ms[place] = frozen_until_ms[place].max(now_ms + duration_ms);

@@ -68,3 +68,54 @@ fn bundles_are_staged_in_time_for_the_end_of_a_quick_round_that_follows_slow_one
     stage.waits_ms(quick);
     assert!(stage.ledger(a).staged.contains_key(&next));
 }
+
+/// Sends a bundle on the first ledger and ten on the others, again and again for this long. Returns the share of those
+/// tens, in percent, that have waited for over two beats, and the longest wait of the first ledger's.
+fn beside_a_slow_ledger(stage: &mut Stage, duration_ms: u64) -> (usize, u64) {
+    let ([slow, b, c], until_ms) = (LEDGERS, stage.uptime_ms() + duration_ms);
+    let (mut open, mut waits_ms) = (Vec::new(), [Vec::new(), Vec::new()]);
+    while stage.uptime_ms() < until_ms || !open.is_empty() {
+        assert!(stage.uptime_ms() < until_ms + 5000, "some never land");
+        if stage.uptime_ms() < until_ms {
+            let ids = save_together(stage, [([slow, b], 1), ([b, c], 10)]);
+            open.extend([0, 1].map(|kind| (kind, ids[kind], stage.uptime_ms())));
+        }
+        stage.wait_ms(20);
+        for (kind, _, saved_ms) in open.extract_if(.., |it| !stage.is_pending(it.1)) {
+            waits_ms[kind].push(stage.uptime_ms() - saved_ms);
+        }
+    }
+    let [own, others] = waits_ms;
+    (100 * others.iter().filter(|&&it| it > 80).count() / others.len(), own.into_iter().max().unwrap())
+}
+
+#[test]
+fn a_ledger_with_few_bundles_and_slow_votes_is_left_out_of_some_rounds() {
+    let mut stage = Stage::start_with_rounds();
+    stage.ledger(LEDGERS[0]).commit_ms = 140;
+    let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 4000);
+    assert!(
+        held_up_percent <= 60 && own_ms <= 400,
+        "{held_up_percent}% were held up, and its own waited {own_ms} ms"
+    );
+}
+
+#[test]
+fn a_ledger_whose_rounds_take_most_of_a_slot_leaves_the_others_half_of_the_time() {
+    let mut stage = Stage::start_with_rounds();
+    (stage.ledger(LEDGERS[0]).read_ms, stage.ledger(LEDGERS[0]).commit_ms) = (350, 400);
+    let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 10_000);
+    assert!(held_up_percent <= 50, "{held_up_percent}% were held up");
+    // The builder first has to see two slow reads, and then two slow votes.
+    assert!(own_ms <= 5500, "its own waited {own_ms} ms");
+}
+
+#[test]
+fn a_ledger_with_few_parts_of_a_large_round_gets_no_more_time_for_its_vote() {
+    let ([silent, b, c], mut stage) = (LEDGERS, Stage::start());
+    stage.ledger(silent).commit_ms = 10_000;
+    save_together(&mut stage, [([silent, b], 1), ([b, c], 10_000)]);
+    stage.wait_until(20);
+    let next = stage.save([b, c]).unwrap();
+    assert!(stage.waits_ms(next) <= 160);
+}

@@ -57,6 +57,8 @@ const MAX_REFUSALS: u8 = 2;
 /// So is one that has missed or put off most of its parts, once those are so many. Their bundles' other parts are
 /// void, and yet take room in the other ledgers' blocks.
 const MAX_WASTED_PARTS: usize = 4096;
+/// Ledgers that have one part in this many of the weight may be slow for that reason alone, and get the time that they need.
+const BUSY_PART: usize = 4;
 
 #[derive(Default)]
 enum Stage {
@@ -85,6 +87,8 @@ struct Round {
     /// Whether any bundle has rested until then. Such a one may be at its last try, so the round waits for all its
     /// ledgers, and overlaps no other.
     has_rested: bool,
+    /// Whether it is the one round in a slot of a ledger that is always slow.
+    has_slow_ledger: bool,
     /// Its deadlines, if it is its slot's whole link.
     whole: Option<Deadlines>,
 }
@@ -126,6 +130,8 @@ pub(crate) struct Rounds {
     /// The slot and the beat in which the last round began, and those of the last attempt at one.
     begun: (u64, u64),
     attempted: (u64, u64),
+    /// When the others have had as much time as the last round with a ledger that is always slow has taken.
+    slow_rest_until_ms: u64,
     /// When the next round may begin, if the last is over by then.
     due_ms: u64,
     /// How long the last rounds have taken until their votes were in.
@@ -273,7 +279,8 @@ impl Rounds {
             self.redraft(cx);
         }
         if mem::replace(&mut self.slot, slot) != slot {
-            self.shares.clear();
+            let used_up = |ledger| (ledger, Share { refusals: MAX_REFUSALS, ..Share::default() });
+            self.shares = self.left_out_of_slot(cx).into_iter().map(used_up).collect();
             released += self.line.begin_slot();
         }
         if !is_whole && self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {

@@ -177,16 +177,19 @@ impl Patience {
         if now_ms < usual_ms || is_in_the_way() { usual_ms.min(longest_ms) } else { longest_ms }
     }
 
-    /// Those of the awaited ledgers that keep taking so much longer than the others that each round with them holds those up.
+    /// Those of the awaited ledgers that are [slow](Self::is_slow).
     pub(super) fn slow_ledgers(&self, cx: &Context) -> Vec<Name> {
+        self.awaited().filter(|&it| self.is_slow(cx, it)).collect()
+    }
+
+    /// Whether `ledger` keeps taking so much longer than the others that each round with it holds those up.
+    pub(super) fn is_slow(&self, cx: &Context, ledger: Name) -> bool {
         let least_ms = cx.network.round_timing(cx.round_ms()).vote_ms;
-        let is_slow_at = |question, ledger| {
+        let is_slow_at = |question| {
             let beyond_ms = self.steady_ms(cx, question, ledger).checked_sub(least_ms);
             beyond_ms.is_some_and(|beyond_ms| beyond_ms > FACTOR * self.usual_ms(cx, question, false))
         };
-        let is_slow =
-            |&ledger: &Name| is_slow_at(Question::Read, ledger) || is_slow_at(Question::Offer, ledger);
-        self.awaited().filter(is_slow).collect()
+        is_slow_at(Question::Read) || is_slow_at(Question::Offer)
     }
 
     /// Whether a round of this `slot`, which began at the uptime `begun_ms`, may still reach the ledgers if it is logged now.

@@ -10,11 +10,11 @@ use super::{
     super::{
         Slot, World,
         copy::Asking,
-        draft::Draft,
+        draft::{Draft, Lane},
         simulation::{Linked, Simulation},
     },
-    MAX_REFUSALS, Round, Rounds, Stage,
-    patience::Question,
+    BUSY_PART, MAX_REFUSALS, Round, Rounds, Stage,
+    patience::{Patience, Question},
     voting::Voting,
 };
 use crate::{
@@ -35,9 +35,12 @@ pub(super) fn hear(cx: &Context, round: &mut Round, ledger: Name, response: Resp
 }
 
 impl Round {
-    /// The weight that its deadlines leave time for.
-    pub(super) fn work(&self) -> usize {
-        self.draft.weight + self.draft.check_weight()
+    /// The weight that its deadlines leave time for. A ledger with few parts gets no more time for the others' many.
+    pub(super) fn work(&self, cx: &Context, patience: &Patience) -> usize {
+        let all = (self.draft.weight + self.draft.check_weight()).max(cx.core().linked_weight());
+        let awaited = self.draft.lanes.iter().filter(|it| patience.awaits(it.copy.ledger));
+        // A lane's work leaves out the bundles that have rested.
+        awaited.map(Lane::work).max().filter(|_| !self.has_rested).map_or(all, |own| all.min(BUSY_PART * own))
     }
 }
 
@@ -68,14 +71,15 @@ impl Slot {
         // No bundle fails on the answers alone, and the true leader refuses an offer on a false base. But that would
         // cost a whole round its slot.
         let unconfirmed = round.whole.is_none() || !cx.network.confirms_bases(round.draft.weight);
-        for lane in round.draft.lanes.iter_mut().filter(|it| it.copy.has_parts()) {
-            let (is_unsettled, copy) =
-                (round.whole.is_none() && rounds.is_unsettled(cx, lane), &mut lane.copy);
+        let waits_for_all = round.whole.is_some() || round.has_rested;
+        let left_out = if waits_for_all { Vec::new() } else { rounds.left_out(cx, &round.draft) };
+        for copy in round.draft.lanes.iter_mut().map(|lane| &mut lane.copy).filter(|it| it.has_parts()) {
             let close_ms = round.whole.map_or(0, |it| it.extra_ms);
             let asking =
                 Asking { slot: round.slot, close_ms, unconfirmed, linked: 0, order: &self.check_order };
             if copy.base().is_none()
-                && (is_unsettled || !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger))
+                && (left_out.contains(&copy.ledger)
+                    || !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger))
             {
                 copy.end();
             } else if let Some(request) = copy.ask(asking) {
@@ -85,6 +89,7 @@ impl Slot {
         }
         for ledger in rounds.patience.slow_ledgers(cx) {
             rounds.shares.entry(ledger).or_default().refusals = MAX_REFUSALS;
+            round.has_slow_ledger = true;
         }
         rounds.stragglers.note_progress(cx);
     }
@@ -131,7 +136,8 @@ impl Slot {
                         .any(|(_, it)| !it.ledgers().iter().any(|&ledger| rounds.patience.awaits(ledger)))
             };
             let asked = (Question::Read, round.asked_ms);
-            let deadline_ms = rounds.patience.deadline_ms(cx, asked, round.work(), is_in_the_way);
+            let deadline_ms =
+                rounds.patience.deadline_ms(cx, asked, round.work(cx, &rounds.patience), is_in_the_way);
             let until_ms =
                 if round.has_rested { deadline_ms } else { deadline_ms.min(rounds.go_on_ms(cx, &round)) };
             if cx.host.uptime_ms() < until_ms {

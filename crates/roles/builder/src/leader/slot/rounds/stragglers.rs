@@ -4,11 +4,11 @@
 //! bundles holds up nobody for long, and a busy one is waited for. Journal: journal/stragglers.md.
 
 use hashbrown::HashMap;
-use sb_protocol::BundleId;
+use sb_protocol::{BundleId, Name};
 
 use super::{
     super::draft::{Draft, Drafted, Lane},
-    Round, Rounds,
+    BUSY_PART, Round, Rounds,
     patience::Question,
 };
 use crate::leader::Context;
@@ -116,8 +116,35 @@ impl Rounds {
         self.deciding.is_some() || cx.confirmed_index() < self.decided_index
     }
 
+    /// The ledgers that the round with this `draft` does not even ask.
+    pub(super) fn left_out(&self, cx: &Context, draft: &Draft) -> Vec<Name> {
+        // Votes that keep taking twice the usual time hold up the next round, unless they fit in a beat.
+        let usual_ms = (2 * self.patience.usual_ms(cx, Question::Offer, false)).max(cx.round_ms());
+        let lag_ms =
+            |it: &Lane| self.patience.steady_ms(cx, Question::Offer, it.copy.ledger).saturating_sub(usual_ms);
+        let most_ms = draft.lanes.iter().map(lag_ms).max().unwrap_or(0);
+        let are_few = are_few(draft.lanes.iter().map(|it| (lag_ms(it) > 0, it.load.total())));
+        let spares_lag = are_few && self.worth_ms(cx, draft, |it| lag_ms(it) > 0) < most_ms;
+        let is_out = |it: &&Lane| self.is_unsettled(cx, it) || spares_lag && lag_ms(it) > 0;
+        draft.lanes.iter().filter(is_out).map(|it| it.copy.ledger).collect()
+    }
+
+    /// The ledgers that get no round in the slot that begins. So those that are always slow take half of the time at most.
+    pub(super) fn left_out_of_slot(&self, cx: &Context) -> Vec<Name> {
+        if cx.host.uptime_ms() >= self.slow_rest_until_ms {
+            return Vec::new();
+        }
+        let ledgers = cx.network.ledgers.iter().map(|it| it.name);
+        let slow = Vec::from_iter(ledgers.filter(|&it| self.patience.is_slow(cx, it)));
+        if are_few(self.shares.iter().map(|(ledger, it)| (slow.contains(ledger), it.weight))) {
+            slow
+        } else {
+            Vec::new()
+        }
+    }
+
     /// Whether a check on this `lane` would now meet the last round's holds, on which many parts would depend.
-    pub(super) fn is_unsettled(&self, cx: &Context, lane: &Lane) -> bool {
+    fn is_unsettled(&self, cx: &Context, lane: &Lane) -> bool {
         self.is_deciding(cx) && self.last_checked.contains(&lane.copy.ledger)
     }
 
@@ -127,4 +154,10 @@ impl Rounds {
             || self.worth_ms(cx, &self.next, |it| self.is_unsettled(cx, it)) > self.patience.two_commits_ms();
         self.is_deciding(cx) && (self.is_contended || self.rested.is_some_and(|it| it > 0) || is_worth_it())
     }
+}
+
+/// Whether the marked ones among these `weights` are only a small part of all.
+fn are_few(weights: impl Iterator<Item = (bool, usize)> + Clone) -> bool {
+    let marked: usize = weights.clone().filter(|it| it.0).map(|it| it.1).sum();
+    BUSY_PART * marked < weights.map(|it| it.1).sum()
 }

@@ -155,7 +155,7 @@ impl Slot {
         }
         let Wait::Since(offered_ms) = voting.wait else { return u64::MAX };
         let (cx, patience) = (&*world.cx, &rounds.patience);
-        let weight = round.work().max(cx.core().linked_weight());
+        let weight = round.work(cx, patience);
         let until_ms = match round.whole {
             _ if !patience.awaits_any() => 0,
             Some(_) if Bug::LinkOpenBundle.is_planted() => u64::MAX,
@@ -172,6 +172,9 @@ impl Slot {
         }
         voting.wait = Wait::Over;
         rounds.length.note(now_ms - round.begun_ms);
+        if round.has_slow_ledger {
+            rounds.slow_rest_until_ms = now_ms + (now_ms - round.begun_ms);
+        }
         rounds.patience.note_votes_proposed(world.cx);
         world.cx.host.observe("round_voted_ms", now_ms - offered_ms);
         let late = rounds.patience.stop_waiting();
