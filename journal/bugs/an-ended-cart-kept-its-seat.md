@@ -13,6 +13,14 @@ A reservation that was sent as the ledger came back failed as `seat_taken`, seco
 
 `a_block_that_is_dated_back_turns_nobody_away_from_a_cart_that_has_ended` failed before. It also sends a bundle, which lands: the ledger takes no round in that block.
 
-## What is left
+## The same in a screened backlog
 
-By reading: a builder that [screens a large backlog](../../crates/roles/builder/src/leader/staging/screening.rs) may look at the ledger before it has cut a block of the present slot. A bundle could then fail as `seat_taken` for such a cart.
+A builder that [screens a large backlog](../../crates/roles/builder/src/leader/staging/screening.rs) looks at a ledger without first reading it for a round, and so could see that block.
+With 25,200 weight waiting for a payments ledger that was down, 24 of 200 purchases failed as `seat_taken` about 3 s after the cart's end, in one of four seeds.
+
+| option | |
+| --- | --- |
+| Screen only on a ledger whose pulse shows the last slot | A far ledger's pulse might always come too late, and it would then never be screened on. |
+| **Screening fails no bundle as `seat_taken`** | Taken. Such a bundle waits for its other ledger, like the first 25,000. That gives an empty key nothing, since it could as well ask for a free seat. |
+
+`a_screened_backlog_fails_no_bundle_for_a_cart_that_has_ended` failed before.

@@ -20,6 +20,9 @@ pub(crate) enum Moment {
     Open,
     /// At once, for those that surely fail on a base. This answer waits for a second replica to find the same.
     Now,
+    /// As [`Self::Settled`], for a backlog that no round has read for. The ledger may just be back, with a block from before
+    /// a cart's end, so none fails as `seat_taken`.
+    Screening,
 }
 
 impl Moment {
@@ -28,6 +31,7 @@ impl Moment {
         match verdict {
             // It had time for the part when it was first asked, and may have again.
             Verdict::No(Failure { reason: Reason::TooBusy, .. }) if self != Self::Now => None,
+            Verdict::No(Failure { reason: Reason::SeatTaken, .. }) if self == Self::Screening => None,
             Verdict::No(failure) => Some(failure),
             Verdict::Depends(step) if self == Self::Open => Some(Failure::at(step, ledger, Reason::Held)),
             _ => None,
@@ -65,7 +69,7 @@ impl Recheck {
     }
 
     pub(crate) fn request(&self) -> Request {
-        let patient = self.moment == Moment::Settled;
+        let patient = matches!(self.moment, Moment::Settled | Moment::Screening);
         match (self.rules.gives_verdicts(), self.looks_ahead) {
             (true, true) => Request::JudgeAhead { ids: self.ids.clone() },
             (true, false) => Request::Judge { ids: self.ids.clone(), patient },

@@ -279,6 +279,47 @@ fn a_block_that_is_dated_back_turns_nobody_away_from_a_cart_that_has_ended() {
     }
 }
 
+/// Cash is down with a large backlog, so the builder tries new purchases on the ticketing ledger alone, once in a slot.
+/// That ledger comes back at several ages of a slot, each time with a block that is dated back.
+#[test]
+fn a_screened_backlog_fails_no_bundle_for_a_cart_that_has_ended() {
+    let [organizer, buyer] = [0, 2].map(|user| Story::user(user).address());
+    let mut genesis = genesis(USERS, BALANCE);
+    genesis.events[0].organizer = organizer;
+    let mut scene = Scene::founded(0, Story::network(&THREE_LEDGERS), genesis);
+    let (story, pay) = (&mut scene.story, |ledger| Step::transfer(ledger, buyer, organizer, 1));
+    story.members(CASH).into_iter().for_each(|id| story.kill(id));
+    let steps = [CASH, CASH, CASH, FEES].map(pay);
+    let backlog = Vec::from_iter((0..6300).map(|_| story.sign(&Story::user(2), 300, steps.to_vec())));
+    assert_eq!(story.send_all(&backlog).len(), backlog.len());
+    let buy = |seat| vec![pay(CASH), Step { seat, ..Step::buy_ticket(TICKETS, buyer, GIG, 1, 1) }];
+
+    for turn in 0..5 {
+        scene.story.wait_until_slot_age(100);
+        for (life_s, seat) in [(4, 2 * turn + 1), (3, 2 * turn + 2)] {
+            let step = Step::new(TICKETS, action::RESERVE_SEATS, organizer);
+            let step = Step { to: Story::user(1).address(), asset: GIG, seat, amount: 1, ..step };
+            let signed = scene.story.sign(&Story::user(0), life_s, vec![step]);
+            let id = scene.auditor.post(&mut scene.story, signed);
+            scene.applied_within(id, PROMPT_MS);
+        }
+        let story = &mut scene.story;
+        story.members(TICKETS).into_iter().for_each(|id| story.kill(id));
+        story.wait_ms(6000 + 200 * u64::from(turn));
+        story.members(TICKETS).into_iter().for_each(|id| story.boot(id));
+        let purchases = Vec::from_iter((0..100).map(|_| {
+            scene.story.wait_ms(20);
+            scene.post(2, buy(2 * turn + 1))
+        }));
+        scene.story.wait_ms(1500);
+        assert_eq!(scene.story.tally(&purchases), [("pending", purchases.len())].into(), "turn {turn}");
+    }
+    // They were screened.
+    let in_vain = scene.post(2, buy(u32::MAX - 1));
+    let status = scene.outcome_within(in_vain, 2000);
+    assert!(matches!(status, Status::Failed(Failure { reason: Reason::NoSuchSeat, .. })), "{status:?}");
+}
+
 #[test]
 fn the_next_block_keeps_its_early_singles_when_the_policy_or_the_rounds_end_them() {
     for ends_rounds in [false, true] {

@@ -468,7 +468,7 @@ impl Slot {
         }
         rounds.next.lanes.iter().for_each(|lane| self.admission.left_over(lane.copy.ledger, lane.left_over));
         for (ledger, ids) in world.staging.take_to_screen(cx.core()) {
-            rounds.losers.judge(world, ledger, ids, Moment::Settled, !rounds.is_whole);
+            rounds.losers.judge(world, ledger, ids, Moment::Screening, !rounds.is_whole);
         }
         if rounds.next.bundles.is_empty() {
             rounds.rested = None;
