@@ -28,6 +28,8 @@ const SINGLE_PATIENCE_MS: u64 = 400;
 const BUNDLE_PATIENCE_MS: u64 = 3_000 - WINDOW_MS;
 /// A leader must have worked on a queue for this long before its rate is held against those who wait in it.
 const SHOWS_RATE_MS: u64 = 400;
+/// No stall makes a queue look as long as this. It is a flood's, and to let it wait would only have its clients send again.
+const FLOOD_WAIT_MS: u64 = 4_000;
 /// A sender with so little pending has no queue of its own, in sockets or elsewhere, for which time must be kept.
 const WALLET_WEIGHT: u32 = 16;
 /// The most that may wait here, which takes about 70 MB.
@@ -282,6 +284,7 @@ impl Intake {
         let beyond_least = queued.saturating_sub(self.window_size().least);
         let wait_ms = forecast_ms(beyond_least, self.window.rate_per_s(), 1000);
         let has_shown_rate = self.delay.is_overloaded()
+            || wait_ms > FLOOD_WAIT_MS
             || self.pressed_since_ms.is_some_and(|since_ms| self.led_ms >= since_ms + SHOWS_RATE_MS);
         (self.heard_ms.is_some() && has_shown_rate && self.delay.is_too_long(wait_ms, self.patience_ms()))
             .then_some(Rule::Delay)

@@ -229,6 +229,14 @@ fn refusals_end_with_a_stall_though_the_leaders_answers_are_usually_far_slower_t
 }
 
 #[test]
+fn a_flood_before_a_leader_that_has_yet_to_answer_is_refused_before_its_clients_send_again() {
+    let mut stage = Stage::new();
+    (0..3).for_each(|call| _ = stage.send((0..2000).map(|salt| payment(call * 2000 + salt)), None));
+    stage.pass(480);
+    assert!(stage.status().counts.overloaded > 0);
+}
+
+#[test]
 fn a_single_has_as_much_less_time_as_it_has_waited_for_the_gateways_thread() {
     for (queued_ms, left_ms) in [(0, 1700), (600, 1100), (5000, 0)] {
         let (mut one, mut many) = (Stage::new(), Stage::new());
