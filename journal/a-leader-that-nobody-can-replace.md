@@ -43,7 +43,7 @@ Each figure covers 20 s. The three columns are three series of freezes, each the
 | singles over 2 s | 0; 0; 18 | 0; 0; 87 |
 
 **So the elections and the refusals are gone, and the waits have hardly changed.** Every commit still needs the frozen replica. The longest single of the third series took 2,100 and 2,120 ms, and more passed 2 s once none was refused.
-All of this is the first two changes, since no starved replica won. It has not run on twelve machines.
+All of this is the first two changes, since no starved replica won.
 
 In one simulated group, commits go on within 4 ms of the end of a follower's stall of 250 to 1,800 ms. If the leader is wrong, and is only cut off from those that it takes for lost, its successor commits within 665 ms.
 

@@ -77,3 +77,37 @@ One run each, at 30,000 tx/s, so only large differences mean anything. The chang
 - A freeze of several hundred ms still looks like a cut, and a refusal of a call that was sent twice must still be told as *outcome unknown*.
 - Late archives still make gateways write tails, up to 1 MB in these runs. Rule 14 needs that, and waiting longer would take the time from singles.
 - A call that is given up after all leaves its gateway's window. Only the leader still counts it.
+
+## Measured again
+
+This was after sheets and early singles. On a quiet machine of 32 cores without IFMA, each scenario ran whole and once. The later build has [two fixes of the gateway's queue](bugs/an-overload-that-proved-itself.md), and also faster signatures, other rounds and thin LTO.
+
+| singles applied | `4fe36d3e` | `b26c804d` | the bound |
+| --- | --- | --- | --- |
+| `overload` | 1,265,000 | 1,930,000 | 1,310,000 |
+| `starved-overload` | 995,000 | 1,311,000 | 873,000 |
+
+The later build met both files' bounds, so no single took over 2 s. That machine served 145,000 tx/s when it was offered 170,000.
+
+The small network of three cores ran on a busy host, whose speed changed by half from run to run. It carried 12,300 to 12,800 tx/s with next to nothing refused, and 6,500 to 7,400 when frozen for a third of the time.
+The middle column is `b26c804d` with those two fixes taken out, so the last two show what they do by themselves.
+
+| served a second | `4fe36d3e` | without the two fixes | `b26c804d` |
+| --- | --- | --- | --- |
+| offered 30,000 to 45,000 | 10,245; 8,796; 9,431; 14,232; 11,602 | 12,367; 13,310; 13,838; 13,620; 15,229 | 15,058; **7,979**; **1,906**; 14,393; 13,004; **5,848** |
+| singles over 2 s | 82; 0; 0; 0; 0 | 0; 24; 0; 23; 21 | 0; **3,299**; **3,529**; 34; 290; **1,528** |
+| offered 15,000 to 21,000, and frozen | 5,327; 6,093; 9,153; 7,092 | 7,751; 5,635; 5,088 | 6,319; 6,203; 6,785; 9,745; 7,927 |
+| singles over 2 s | 89; 0; 0; 0 | 0; 231; 3 | 0; 16; 216; 0; 7 |
+
+Three seconds after the end, waits were normal in the runs where that was looked at, and two frozen runs still refused 29 and 161 singles of 4,828. **So three cores still miss nine tenths in their worse runs, and the 2 s.**
+
+Where a steady overload's time went, by two profiles at 11,000 and 30,000 tx/s: gateways took 6 more points of the processors, at about 9 µs for each transaction that they refused. The second check of singles took 4 more,
+since refusals bring a ledger under the 2,000 a second at which it runs. No core was idle. Neither was changed: a gateway must read a transaction to know whose queue it is for.
+
+### A storm of retries
+
+The three runs in bold had 149,000 to 663,000 retries, where the others had about 25,000, and gateways took up to half of the processors. By reading, a gateway that misses the driver's ping is sent nothing more, and all that waits on it goes to the next, which then misses its own.
+`4fe36d3e` did that once too, when frozen and offered five times its capacity. **But three runs of six against none of ten suggests that one of the two fixes makes it likelier.** Which one was not found.
+
+A forecast of over 4 s has since been made to count as early as it did before, so that a flood is refused before its clients send again. That has run only on the test bench.
+The other suspect is the usual time of answers, which an overload's first late answers raise while the first window is still filling.

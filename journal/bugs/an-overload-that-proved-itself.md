@@ -44,7 +44,7 @@ On the test bench, a leader can save 13,000 a second and gets 8,000. Its best an
 `hot-ledger` once refused 381 singles with no thread half busy. In `cloud`, one gateway refused 4,655 in the second after the loss of a zone, when it had got another's clients. Neither run says which queue it was, so the cause is from the bench.
 
 A queue that had stood for 400 ms was judged by the leader's rate of the last second. If a stall had made the queue, that rate was only what the leader had been *offered* before, and the stall had lowered it further.
-**Now the 400 ms count from the leader's first answer with that queue before it.** What has really waited for 700 ms is refused as before, since a single must keep time for its cut.
+**Now the 400 ms count from the leader's first answer with that queue before it.** A forecast of over 4 s is a flood's, and counts as it did. What has really waited for 700 ms is refused as before, since a single must keep time for its cut.
 
 | refused, by a leader with room | before | by the best rate of the last second | **from the first answer** | both |
 | --- | --- | --- | --- | --- |
@@ -59,4 +59,4 @@ So [the best rate](an-overload-that-proved-itself.patch), a patch on `4842ab4f`,
 
 - Answers that become over 75 ms slower than usual *during* an overload still shrink the window, until only 128 are under way and the round trip is measured anew.
 - A stall of over 700 ms still gets singles refused, though most could have made their cut.
-- Neither of the last two fixes has run on the machines that showed the trouble.
+- With the last two fixes `hot-ledger` refused nothing, in one run. They have not run in `nation`, and on three cores they may make [a storm of retries](../admit-by-the-achieved-rate.md#a-storm-of-retries) likelier.
