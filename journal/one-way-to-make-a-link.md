@@ -34,6 +34,21 @@ Not measured:
 - An EVM ledger now gets one check in a slot, where a busy link gave it several. So it lands fewer bundles a second without rounds.
 - Overload, and `tidewell`.
 
+## Where that time goes
+
+A bundle that just misses a link waits for a slot, and then for all of the next link's work. Batches did most of that work before they took in the last bundles. These are means in ms, with `round_ms = 0`:
+
+| | reads | the entry | ledgers hold, seal and vote | simulating, deciding and booking | the whole |
+| --- | --- | --- | --- | --- | --- |
+| `on-sale` on a quiet machine of 32 cores, one run | 44 | 26 | 108 | 47 | 225 |
+| 15,000 bundles a second on three ledgers of one replica, on four cores, three runs | 6 to 11 | 6 to 7 | 48 to 62 | 13 to 15 | 73 to 95 |
+
+Half of it or more is the ledgers' running of the whole link in one piece, which only batches can hide. **No small change won anything back.**
+
+- **Telling the last outcomes before booking them**, as 0.3.0 did, is [30 lines](one-way-to-make-a-link-telling-first.patch). It can gain only a part of the fourth column. In alternate runs of the small network, the p99 was 1,106, 1,137 and 1,076 ms without it, and 1,124, 1,098 and 1,135 with it. It was not measured at full size, where it once gained 38 ms.
+  This is also all that several builder groups have lost, since their links were one batch in 0.3.0 too.
+- **Reading a second time** for the bundles that came during the first read could gain the first column at most. Those bundles are younger than the cut, so each way in which a loser can fail would have to spare them. Not built.
+
 ## What could not go
 
 Two small rules remain of the size controller. The first is reasoned, and the second was brought back by a test of starvation.

@@ -32,7 +32,7 @@ A round drafts only bundles that are already staged. The prototype drafted them 
 
 The steps of a round are in series, on the builder's thread and on the hot ledger's, so whatever can overlap counts several times:
 
-- The next reads leave when the last vote arrives, before that vote is committed and before the ledgers have settled. They then meet the last round's holds, which is harmless unless bundles contend. If one in a hundred had to be tried again, or an EVM ledger is asked, the reads wait for the decisions.
+- The next reads leave when the last vote arrives, before that vote is committed and before the ledgers have settled. They then meet the last round's holds, which is harmless unless bundles contend. If one in a hundred had to be tried again, or many are on an EVM ledger, the reads wait for the decisions.
 - Calls that stage bundles grow with the round, from 64 bundles to 512, since signatures are cheaper in large batches.
 
 | `only-bundles` on four ledgers at 31,500 a second, which takes all five cores | p99, ms | µs of CPU a bundle |
@@ -52,6 +52,8 @@ The wait is a least time plus twice what half of the ledgers have lately taken. 
 - **A read gets 30 ms, and not the planned 150.** Giving it up loses almost nothing, and a ledger with a long cut or a late clock would otherwise stall every slot's first round.
 - **A round that holds up no other bundle waits on,** for 450 ms. On a network whose bundles all touch one hot ledger, closing early would gain nothing.
 - **A ledger that is always slow gets one round in a slot.** With only the rule of the half, its bundles would never land, and without rounds they did. The others wait for it once in each slot.
+
+[A later entry](stragglers.md) has rounds go on sooner, by how many bundles need the late ledger.
 
 A better cure for the last case is to let later rounds go on beside one that waits for a straggler. The ledgers would allow that, but the model has not checked it, so it is not built.
 
