@@ -3,7 +3,8 @@
     python3 scripts/make_specimens.py RELEASED_BINARY OUTPUT_FOLDER [--previous BINARY] [--only SPECIMEN...]
 
 Each specimen is a `.tar.xz` of `operator/`, `hosts/`, one `machine-N/` for each host, the history `store/` and any `mirror/`,
-`backups/`, `index/` and `told.json`. Its keys are drawn here, and protect nothing. `switched` needs the release before, too.
+`backups/`, `index/` and `told.json`. Its keys are drawn here, and protect nothing. `switched` needs the release before, too,
+and `changed` needs 0.4.0 or later.
 It takes 0.2.0 or later, and the packages of `examples/requirements.txt`. The script's version of 0.3.0 made those of format 8.
 """
 
@@ -30,6 +31,7 @@ HOSTS = range(3)
 EVM = "payments-evm"
 LEDGERS = ("payments-0", "ticketing-0", EVM)
 GROUPS = (*LEDGERS, "builder-0")
+GUEST = "guest-0"
 MONEY = "0x0000000000000000000000000000000000005b20"
 MINT, TRANSFER = "0x40c10f19", "0xa9059cbb"
 # Deploys a contract that adds 1 to its first slot whenever it is called.
@@ -65,7 +67,8 @@ class Network:
 
     def __init__(self, binary: Path, root: Path, subnet: str) -> None:
         self.binary, self.root, self.subnet = binary, root, subnet
-        self.environment = os.environ | {"SUPERBUILDER_OPERATOR": "operator", "SUPERBUILDER_KEY": "buyer.key"}
+        folders = {"SUPERBUILDER_OPERATOR": "operator", "SUPERBUILDER_OWNER": "guest/owner"}
+        self.environment = os.environ | folders | {"SUPERBUILDER_KEY": "buyer.key"}
         self.processes: list[subprocess.Popen[bytes]] = []
         self.buyer, self.shop = (self.run("key", "new", f"{name}.key").strip() for name in ("buyer", "shop"))
         hosts = "".join(f'[[host]]\nname = "h{host}"\naddress = "{subnet}.{host + 1}"\n' for host in HOSTS)
@@ -139,6 +142,33 @@ class Network:
 
     def gauges(self, name: str) -> dict[str, float]:
         return {node: self.gauge(node, name) for group in GROUPS for node in self.replicas(group)}
+
+    def turn_rounds_on(self) -> None:
+        path = self.root / "operator/network.toml"
+        raised = re.sub(r"(?m)^revision = (\d+)", lambda old: f"revision = {int(old[1]) + 1}", path.read_text(), count=1)
+        path.write_text(f"round_ms = 40\n{raised}")
+        self.run("admin", "finish")
+
+    def admit_guest(self) -> None:
+        """Lets another party's ledger join. Its hosts run from `guest/`, and are stopped with the network's."""
+        hosts = "".join(f'[[host]]\nname = "g{host}"\naddress = "{self.subnet}.{host + 11}"\n' for host in HOSTS)
+        ledger = f'name = "{GUEST}"\nkind = "payments"\nissuer = "{self.buyer}"\nhosts.expose = ["monitor"]\n'
+        (self.root / "guest.toml").write_text(ledger + hosts)
+        self.run("owner", "init", "guest.toml", "--out", "guest", "--network", "operator/network.toml")
+        with ThreadPoolExecutor() as pool, open(self.root / "guest.log", "a") as log:
+            accepting = pool.submit(self.run, "admin", "accept", "guest/owner/charter.toml")
+            wait_until("the charter is accepted", lambda: self.replicas(GUEST))
+            finishing = pool.submit(self.run, "owner", "finish", "--network", "operator/network.toml")
+            for host in HOSTS:
+                wait_until("the guest's folders are written", (self.root / f"guest/hosts/g{host}/network.toml").exists)
+                command = [str(self.binary), "host", f"guest/hosts/g{host}"]
+                self.processes.insert(0, subprocess.Popen(command, cwd=self.root, stdout=log, stderr=log))
+            accepting.result()
+            finishing.result()
+
+    def dismiss_guest(self) -> None:
+        self.run("admin", "leave", GUEST)
+        self.stop(signal.SIGTERM, spare=len(self.processes) - len(HOSTS))
 
     def override(self, group: str) -> None:
         """Overrides `group` on a replica that has missed three seconds, and grows it again."""
@@ -247,6 +277,18 @@ class Shop:
             self.note("eth_getBlockReceipts", number)
         self.note("eth_getLogs", {"fromBlock": hex(max(last - 20, 0)), "toBlock": hex(last)})
 
+    def sell_seats(self) -> None:
+        """Leaves a numbered event with a seat in each lasting state, and one in a cart."""
+        network = self.network
+        buyer, event = network.buyer, "ticketing-0 {} asset=play".format
+        for steps in (
+            [f"{event('create-numbered-event')} amount=9 price=5 accepts=payments", event("record-prices")],
+            [f"{event('sell-ticket')} to={buyer} seat=1 amount=3"],
+            [f"{event('reserve-seats')} to={buyer} seat=5 amount=1"],
+        ):
+            network.run("send", "--key", "shop.key", *steps)
+        network.run("send", f"{event('redeem-ticket')} seat=1 amount=1", f"{event('return-ticket')} seat=2 amount=1")
+
     def grow_old(self) -> None:
         """Sells until every replica has a checkpoint, and old history in the store."""
         for gauge in ("history_objects", "checkpoint_index"):
@@ -338,10 +380,29 @@ def switched(shop: Shop, newer: Path) -> None:
     before = network.gauges("applied_index")
     mirror = [] if (network.root / "mirror").exists() else ["--history-mirror", network.make_store("mirror")]
     network.run("admin", "switch-format", *mirror)
+    if version_of(newer)[:2] == (0, 4):
+        time.sleep(2)
+        network.turn_rounds_on()
     time.sleep(4)
     shop.back_up()
     spans = [node for node, checkpoint in network.gauges("checkpoint_index").items() if checkpoint < before[node]]
     assert {node.split("/")[0] for node in spans} == set(GROUPS), f"only the logs of {spans} span the switch"
+
+
+def changed(shop: Shop, _: Path) -> None:
+    """Every key has changed, and another party's ledger has joined and left. Checkpoints have some of that, and logs the rest."""
+    network = shop.network
+    shop.sell_seats()
+    network.admit_guest()
+    network.run("send", f"{GUEST} issue to={network.buyer} amount=1", f"payments-0 issue to={network.buyer} amount=1")
+    network.run("admin", "change-key", "payments-0")
+    shop.grow_old()
+    network.dismiss_guest()
+    for key in ("builder-0", EVM, "authority"):
+        network.run("admin", "change-key", key)
+    shop.back_up()
+    shop.pause()
+    shop.note_history()
 
 
 def make(story: Callable[[Shop, Path], None], subnet: str, arguments: argparse.Namespace) -> None:
@@ -365,14 +426,15 @@ def main() -> None:
     parser.add_argument("--previous", type=Path)
     parser.add_argument("--only", nargs="+")
     arguments = parser.parse_args()
-    stories = [killed, unarchived, overridden, *([switched] if arguments.previous else [])]
+    stories = [killed, unarchived, overridden, switched, changed]
+    can_make = {switched: bool(arguments.previous), changed: version_of(arguments.binary) >= (0, 4)}
     # Sealed files cannot be moved to other addresses. So each specimen has its own, where no test's fleet is ever drawn.
     first_subnet = 10 * version_of(arguments.binary)[1]
     with ThreadPoolExecutor() as makers:
         making = [
             makers.submit(make, story, f"127.0.{first_subnet + number}", arguments)
             for number, story in enumerate(stories)
-            if not arguments.only or story.__name__ in arguments.only
+            if can_make.get(story, True) and (not arguments.only or story.__name__ in arguments.only)
         ]
         for made in making:
             made.result()

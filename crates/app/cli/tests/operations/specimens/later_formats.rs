@@ -1,4 +1,4 @@
-//! Networks of 0.2.0 (format 9) and 0.3.0 (format 10). Each has an EVM ledger, archives, a history store and an index.
+//! Networks of 0.2.0 (format 9), 0.3.0 (format 10) and 0.4.0 (format 11). Each has an EVM ledger, archives, a history store and an index.
 
 use std::fs::{self, File};
 use std::process::Command;
@@ -71,8 +71,8 @@ impl Specimen {
 async fn opens_whole(format: u16, name: &str) {
     let mut specimen = Specimen::unpack(format, name);
     let indexer = Indexer::start(&specimen.fleet, "operator").await;
-    // Those releases did not count every standard's tokens, so their index must now say that.
-    for answer in specimen.told.indexed.iter_mut().filter(|it| it.method == "sb_getHoldings") {
+    // Before 0.4.0, an index did not count every standard's tokens, and so must now say that.
+    for answer in specimen.told.indexed.iter_mut().filter(|it| it.method == "sb_getHoldings" && format < 11) {
         answer.result["notCovered"] = serde_json::json!([EVM]);
     }
     assert_answers(indexer.url(), specimen.told.indexed.iter().collect(), |answer| &answer["value"]).await;
@@ -81,7 +81,9 @@ async fn opens_whole(format: u16, name: &str) {
     specimen.fleet.all_is_well().await;
     specimen.told.still_stands(&specimen.fleet).await;
     specimen.sells_in_both_moneys().await;
-    specimen.switch().await;
+    if format < Format::newest().number {
+        specimen.switch().await;
+    }
 
     let (_, tickets) = specimen.told.paid_and_tickets(&specimen.fleet).await;
     let has_every_ticket = async || {
@@ -125,7 +127,8 @@ async fn is_restored_whole(format: u16, name: &str, number: usize) {
         fs::remove_dir_all(history).and_then(|()| fs::create_dir(history)).unwrap();
     }
     restore_and_start(fleet, &format!("backups --number {number}")).await;
-    let (file, backed_up_in) = (fleet.file(), if name == "switched" && number == 1 { 9 } else { format });
+    let (file, backed_up_in) =
+        (fleet.file(), if name == "switched" && number == 1 { format - 1 } else { format });
     let expected = if backed_up_in < Format::OLDEST_RUN { Format::newest().number } else { backed_up_in };
     assert_eq!((file.format_number(), file.restored), (expected, true));
     specimen.told.answers.truncate(specimen.told.backed_up[number - 1]);
@@ -256,4 +259,44 @@ async fn a_backup_from_before_the_switch_from_9_to_10_is_restored() {
 #[tokio::test]
 async fn a_backup_that_spans_the_switch_from_9_to_10_is_restored() {
     is_restored_whole(10, "switched", 2).await;
+}
+
+#[tokio::test]
+async fn format_11_that_was_killed_with_a_link_open_opens_whole() {
+    opens_whole(11, "killed").await;
+}
+
+#[tokio::test]
+async fn format_11_that_was_killed_while_its_archives_hung_opens_whole() {
+    opens_whole(11, "unarchived").await;
+}
+
+#[tokio::test]
+async fn format_11_that_was_once_overridden_opens_whole() {
+    opens_whole(11, "overridden").await;
+}
+
+#[tokio::test]
+async fn format_11_with_changed_keys_and_a_ledger_that_has_left_opens_whole() {
+    opens_whole(11, "changed").await;
+}
+
+#[tokio::test]
+async fn format_11_is_recovered_from_its_archives_and_its_gateways_tails() {
+    is_recovered_whole(11, "unarchived").await;
+}
+
+#[tokio::test]
+async fn format_11_with_changed_keys_is_restored_from_its_backup() {
+    is_restored_whole(11, "changed", 1).await;
+}
+
+#[tokio::test]
+async fn a_log_that_spans_the_switch_from_10_to_11_and_to_rounds_replays_as_it_ran() {
+    opens_whole(11, "switched").await;
+}
+
+#[tokio::test]
+async fn a_backup_that_spans_the_switch_from_10_to_11_is_restored() {
+    is_restored_whole(11, "switched", 2).await;
 }
