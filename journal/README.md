@@ -29,14 +29,19 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | decision | what decided it |
 | --- | --- |
 | [Decide bundles in rounds](rounds.md) | Bundles' p99 fell from 1,020 ms to about 70. |
+| [A round goes on without its stragglers](stragglers.md) | Beside two busy EVM ledgers, the other bundles' median fell from 133 ms to 108. |
 | [A round is a small link, and the end has no votes](a-ledgers-rounds.md) | Reasoned: votes, certificates and receipts keep their forms. |
 | [Calls for an open block wait at the gateway](reads-of-an-open-block.md) | The last release's SDK and its tests pass unchanged. |
 | [A single runs as it is saved](early-singles.md) | It keeps off what bundles need, so busy wallets' bundles wait no longer. |
+| [What bundles lose by early singles](early-singles-and-bundles.md) | A cell that was only written counted as read. `tidewell`'s longest wait fell from about 800 ms to 100. |
 | [One way to make a link](one-way-to-make-a-link.md) | 1,440 lines went. Without rounds, the on-sale's p99 rose from 1,070 ms to 1,340. |
 | [Workers make the builder's rows](the-builders-rows.md) | 18.6 µs a bundle became 15.6, against a target of 7. |
 | [Sheets, and a hot ledger's thread again](sheets.md) | 4.72 µs an item became 4.12. |
 | [Fewer commits](sharing-commits.md) | At a light load ledgers take a tenth less CPU, and the builder a fifth. |
 | [Keep the lead off machines that stall](stalling-machines.md) | On rented hosts, one leader's neighbours took every round from 160 ms to 500. |
+| [Keep a leader that nobody can replace](a-leader-that-nobody-can-replace.md) | Stepping down gave the lead to a starved replica, and cost 6,066 refusals. |
+| [Cheaper signatures](cheaper-signatures.md) | A group's signature is checked in 20 µs, against 40. A transaction costs 3 to 5% less. |
+| [Cold turns](cold-turns.md) | Huge pages, other allocators and fewer heartbeats each gained under 5%, and are patches. |
 | [Spread the stores' writes over the slot](stalls.md) | The on-sale's p99 fell from 305 to 263 ms. |
 | [Links grew by batches, with a fixed close](the-new-slot.md), until rounds | From the last admission to the outcomes: 47 ms, against 294. |
 | [Ledgers hold batches as they come](the-ledgers-slot.md) | It takes 34 ms of CPU off the path to every outcome. |
@@ -126,6 +131,8 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Hold claims, and run a part again when it is settled](evm-guards.md) | In a model, it alone kept the p99 at 2 slots under every fault. |
 | [Builders link on a ledger's verdicts](verdicts.md) | Without its rules for floods, checkouts waited up to 8 s. |
 | [Hash blocks beside the slot](evm-blocks.md) | The ledger's thread waits 0 ms, against 266 to 315. |
+| [Run an EVM transaction once, ahead of time](evm-rehearsals.md) | A cut of 5,800 transfers went from 105 ms to 42, and a mint from 168 µs to 80. |
+| [Answer a repeated raw transaction without a cut](repeats-of-raw-transactions.md) | It took 830 ms in the simulator, and now under 250. |
 | [A raw transaction's wrapper has no signature](evm-json-rpc.md) | The replicas take 138 µs a transfer, against 281. |
 | [Only a step that uses `data` has that field](evm-steps-and-genesis.md) | A step grows by 8 bytes, and no signature changes. |
 | [One trait between a chain and its execution](the-engine-seam.md) | 3.4 to 4.9 µs an item, against 3.7 to 4.6 without it. |
