@@ -107,7 +107,13 @@ since refusals bring a ledger under the 2,000 a second at which it runs. No core
 ### A storm of retries
 
 The three runs in bold had 149,000 to 663,000 retries, where the others had about 25,000, and gateways took up to half of the processors. By reading, a gateway that misses the driver's ping is sent nothing more, and all that waits on it goes to the next, which then misses its own.
-`4fe36d3e` did that once too, when frozen and offered five times its capacity. **But three runs of six against none of ten suggests that one of the two fixes makes it likelier.** Which one was not found.
+`4fe36d3e` did that once too, when frozen and offered five times its capacity.
 
-A forecast of over 4 s has since been made to count as early as it did before, so that a flood is refused before its clients send again. That has run only on the test bench.
-The other suspect is the usual time of answers, which an overload's first late answers raise while the first window is still filling.
+Three runs of six against none of ten suggested that one of the two fixes had made it likelier. So a forecast of over 4 s was made to count as early as it did before, and one build of that was then run with each fix on and off, in turn. It was offered 45,000 tx/s for 5 s.
+
+| | neither fix | the later forecast | the usual time | both, as released |
+| --- | --- | --- | --- | --- |
+| served a second | 13,058; **2,235**; 14,746; **5,594** | 10,581; 8,605; 9,011; 6,266 | 10,369; 12,517; 9,485 | 12,820; 11,599; 9,892; 11,592 |
+| singles over 2 s | 2; **229**; 0; **450** | 29; 38; 0; 74 | 0; 0; 21 | 0; 0; 20; 53 |
+
+The two runs in bold had 81,000 and 41,000 retries, and no other over 22,000. **So the storm needs neither fix, and is not cured.** The runs are too few to say whether the fixes change its odds.

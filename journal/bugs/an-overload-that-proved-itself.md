@@ -59,4 +59,4 @@ So [the best rate](an-overload-that-proved-itself.patch), a patch on `4842ab4f`,
 
 - Answers that become over 75 ms slower than usual *during* an overload still shrink the window, until only 128 are under way and the round trip is measured anew.
 - A stall of over 700 ms still gets singles refused, though most could have made their cut.
-- With the last two fixes `hot-ledger` refused nothing, in one run. They have not run in `nation`, and on three cores they may make [a storm of retries](../admit-by-the-achieved-rate.md#a-storm-of-retries) likelier.
+- With the last two fixes `hot-ledger` refused nothing, in one run. They came after the run of `nation` above. On three cores, [a storm of retries](../admit-by-the-achieved-rate.md#a-storm-of-retries) can come with or without them.
