@@ -137,6 +137,26 @@ fn slow_commits_on_all_ledgers_make_rounds_longer_and_lose_none() {
 }
 
 #[test]
+fn a_round_may_read_twice_while_a_second_group_is_announced() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_an_announcement());
+    let mut ids = Vec::new();
+    // Slow commits and reads make a second read worth while. Once the money is held, its bundles depend.
+    for is_held in [false, true, false] {
+        stage.ledger(a).is_held = is_held;
+        for _ in 0..20 {
+            let pay = |payer, number: u64| {
+                [a, b].map(|ledger| Step::transfer(ledger, payer, Address([number as u8 | 1; 20]), 1))
+            };
+            let bundles = stage.sign(&Wallet::derive(0, "user", 0), 1, pay);
+            ids.push(stage.send(&bundles[0]));
+            stage.wait_busily_ms(70, 70);
+        }
+    }
+    stage.wait_ms(3000);
+    assert!(ids.into_iter().all(|id| !stage.is_pending(id) && stage.has_commit_proof(id)));
+}
+
+#[test]
 fn a_round_that_has_outlasted_its_beat_is_settled_after_the_reads_for_the_next() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_rounds());
     stage.ledger(b).commit_ms = 60;

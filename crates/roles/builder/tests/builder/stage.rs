@@ -23,6 +23,7 @@ use crate::{
 pub(crate) const NETWORK: Name = Name::new("test");
 pub(crate) const BUILDER: NodeId = NodeId { group: Name::new("builder-0"), number: 0 };
 pub(crate) const LEDGERS: [Name; 3] = [Name::new("a"), Name::new("b"), Name::new("c")];
+const ANNOUNCED: Name = Name::new("announced");
 /// The time at which each test begins: the start of a slot.
 const START_MS: u64 = 1_800_000_000_000;
 const TICK_MS: u64 = 5;
@@ -71,6 +72,14 @@ impl Stage {
     /// One whose links are made of rounds of 40 ms.
     pub(crate) fn start_with_rounds() -> Self {
         Self::start_on(network(), 40, None)
+    }
+
+    /// The same, while a second builder group is announced.
+    pub(crate) fn start_with_an_announcement() -> Self {
+        let mut network = network();
+        let first = network.builders[0].clone();
+        network.builders.push(BuilderInfo { name: ANNOUNCED, from_expiry_s: u32::MAX, ..first });
+        Self::start_on(network, 40, None)
     }
 
     /// One that moves all that it can to `history`.
@@ -318,6 +327,21 @@ impl Stage {
         self.await_verdicts(bundles.len())
     }
 
+    /// Sends a bundle, and lets no time pass.
+    pub(crate) fn send(&mut self, signed: &SignedBundle) -> BundleId {
+        self.serial += 1;
+        let (bundles, within_ms, senders) = (vec![signed.clone()], Vec::new(), Vec::new());
+        let request = Request::Save { bundles, watch: false, within_ms, senders }.into();
+        let call = Message::Call { serial: self.serial, request, mark: None, shown: Vec::new() };
+        self.builder.receive(
+            &mut self.machine,
+            NodeId::gateway(0),
+            Channel::Service,
+            wire::encode(&call).into(),
+        );
+        signed.bundle.id(&self.network).unwrap()
+    }
+
     /// Sends each bundle in a call of its own, all before the builder has checked any.
     pub(crate) fn save_at_once(&mut self, bundles: &[SignedBundle]) -> Vec<Result<BundleId, Refusal>> {
         for bundle in bundles {
@@ -430,7 +454,8 @@ fn replica(network: &Network) -> ReplicaConfig {
 
 fn configuration(network: &Arc<Network>, round_ms: u64) -> Configuration {
     let format = sb_protocol::format::Format::newest().number;
-    Configuration::from(network.clone()).with_format(format).with_round_ms(round_ms)
+    let has_announcement = network.builders.iter().any(|it| it.name == ANNOUNCED);
+    Configuration { has_announcement, ..network.clone().into() }.with_format(format).with_round_ms(round_ms)
 }
 
 fn start_builder(

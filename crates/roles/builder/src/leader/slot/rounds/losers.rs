@@ -92,7 +92,8 @@ impl Slot {
         let delayed = delayed.chain(line.unstaged(world.cx)).take_while(|_| !short.is_empty());
         let credits: HashSet<_> = delayed.flat_map(|it| credited(&it.bundle)).collect();
         self.deferrals.grant(round.slot, &short, |it| credits.contains(it) || line.awaits_credit(it));
-        if world.cx.network.builders.len() > 1 {
+        // Other rounds go on while a second group is only announced, and may read twice.
+        if round.whole.is_some() && world.cx.network.builders.len() > 1 {
             simulation.give_up_on_spent_credits(draft);
         }
 
