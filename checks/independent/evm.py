@@ -95,11 +95,14 @@ class Stories:
             await asyncio.sleep(0.1)
 
     async def freeze_with_a_link_open(self, builders: list[Node]) -> None:
-        """A link is open for about 10 ms, so each miss moves the aim towards it."""
+        """Without rounds a link is open for about 10 ms, so each miss moves the aim towards it. A round needs clients that keep sending."""
         aim_s = 0.02
         for _ in range(40):
             await asyncio.sleep(1.99 - time.time() % 1)
-            time.sleep(max(0, round(time.time()) + aim_s - time.time()))  # The clients would keep a timer waiting just then.
+            if self.network.has_rounds():
+                await asyncio.sleep(self.dice.random())
+            else:
+                time.sleep(max(0, round(time.time()) + aim_s - time.time()))  # The clients would keep a timer waiting just then.
             for node in builders:
                 node.pause()
             await asyncio.sleep(0.3)
