@@ -5,7 +5,7 @@ use sb_client::{
     api::{GetHeader, GetPart},
 };
 use sb_host::Point;
-use sb_protocol::{Failure, Reason, Status, Step};
+use sb_protocol::{BundleId, Failure, PartStatus, Reason, Status, Step};
 use sb_sim::Story;
 
 use super::{BALANCE, PROMPT_MS, Scene};
@@ -72,10 +72,8 @@ fn a_single_that_meets_a_round_at_the_cut_waits_for_it_and_no_other_does() {
     scene.audit();
 }
 
-/// The same, but the bundle brings what the single spends. The next round must wait until that single has its place,
-/// and so must a reader, since another single has landed in that block.
-#[test]
-fn no_round_and_no_read_comes_before_the_singles_that_wait() {
+/// Just after a cut that has deferred a single, until the round with the gift that funds it is settled. Returns both ids.
+fn with_a_single_that_waits() -> (Scene, BundleId, BundleId) {
     let mut scene = Scene::new(0);
     let cut_ms = scene.story.now_ms() + 900;
     let single = scene.pay(1, 2 * BALANCE, &[CASH]);
@@ -88,6 +86,21 @@ fn no_round_and_no_read_comes_before_the_singles_that_wait() {
     let gift = scene.post(2, vec![gift(CASH), gift(FEES)]);
     scene.applied_within(gift, PROMPT_MS);
     scene.story.wait_until_slot_age(20);
+    (scene, single, gift)
+}
+
+#[test]
+fn a_single_that_waits_is_not_called_absent_from_a_block_that_can_be_read() {
+    let (mut scene, single, _) = with_a_single_that_waits();
+    let part = scene.story.ask(0, GetPart { ledger: CASH, id: single });
+    assert_eq!(part, Ok(PartStatus::Included { height: scene.applied_within(single, 300) }));
+}
+
+/// The same, but the bundle brings what the single spends. The next round must wait until that single has its place,
+/// and so must a reader, since another single has landed in that block.
+#[test]
+fn no_round_and_no_read_comes_before_the_singles_that_wait() {
+    let (mut scene, single, gift) = with_a_single_that_waits();
     let late = scene.pay(1, BALANCE, &[CASH, FEES]);
     let cash = scene.auditor.read(&mut scene.story, CASH, Story::user(1).address());
     assert_eq!(cash.map(|it| it.value), Ok(0));
