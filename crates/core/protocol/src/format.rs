@@ -8,7 +8,8 @@
 //! ran by. But a node runs only in a network from [`Format::OLDEST_RUN`] on, so an older one is switched while stopped.
 
 /// Those that a logged network file may name, oldest first. None is ever taken out, since old logs replay by it.
-const BUILT_IN: &[Format] = &[Format { number: Format::FIRST }, Format { number: 10 }, Format { number: 11 }];
+const BUILT_IN: &[Format] =
+    &[Format { number: Format::FIRST }, Format { number: 10 }, Format { number: 11 }, Format { number: 12 }];
 
 /// The first format that has each rule or form. Code compares the format in force with one of these, never with a number.
 ///
