@@ -236,6 +236,14 @@ def fails_so(history, bundle, report, start, end, slot):
         len(ledgers_of(bundle)) > 1 and failure in replay.outcomes_beside_singles(run, start, end))
 
 
+def takes_a_free_seat(history, bundle, ledger, start, end):
+    """Whether it refunds a seat that was sold for nothing, and its holder has not signed."""
+    signers = {step["from"] for step in bundle["steps"]}
+    refunds = [step for step in bundle["steps"] if step["action"] == "refund-ticket" and step["ledger"] == ledger and step["to"] not in signers]
+    seats = [("seat", step["asset"], step["seat"] + offset) for step in refunds if step["seat"] for offset in range(step["amount"])]
+    return any(history.replays[ledger].outcomes(lambda read: any(seat and seat.paid == 0 for seat in map(read, seats)), start, end))
+
+
 def honest_failure(history):
     cancelled = defaultdict(list)
     for call in history.calls:
@@ -252,7 +260,7 @@ def honest_failure(history):
             case "overridden": honest = any(fault.get("overridden_without_archives") and fault["group"] == history.home(id)
                                             and start < fault["end"] and fault["start"] < end for fault in history.faults)
             case "lost": honest = any(id in fault.get("listed", []) for fault in history.faults)
-            case "vetoed": honest = is_banned(history, bundle)
+            case "vetoed": honest = is_banned(history, bundle) or takes_a_free_seat(history, bundle, report["ledger"], start, end)
             case "held": honest = was_held(history, bundle, start, end)
             case "too_busy": honest = was_held(history, bundle, start, end) and had_no_time(history, bundle, start, end)
             case reason:

@@ -38,7 +38,7 @@ reasons! {
     /// It needed what an undecided bundle held, and could wait no longer: a single for its 2 s, a bundle
     /// because too many were waiting.
     Held = "held",
-    /// A ledger's policy said *never*, or a refund needs the holder's signature, since its event accepts several kinds of money.
+    /// A ledger's policy said *never*, or a refund needs the holder's signature: a seat was free, or its event accepts several kinds of money.
     Vetoed = "vetoed",
     /// One of its signers cancelled it.
     Cancelled = "cancelled",

@@ -197,7 +197,7 @@ impl Indexer<'_> {
         else {
             return Ok(());
         };
-        if matches!(reason, Reason::Expired | Reason::Cancelled | Reason::Vetoed | Reason::Lost) {
+        if matches!(reason, Reason::Expired | Reason::Cancelled | Reason::Lost) {
             return Ok(());
         }
         let bundle = self.audit.record.sent.get(body)?.signed.bundle;

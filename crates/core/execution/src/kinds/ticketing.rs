@@ -42,6 +42,12 @@ impl Ticketing {
     pub fn seat(event: Name, number: u64) -> Key {
         Key::within_asset(seat::TAG, event, &number.to_be_bytes())
     }
+
+    /// The cells of the numbered seats that `step` names.
+    pub(super) fn seats(step: &Step) -> impl Iterator<Item = Key> {
+        let count = if step.seat == 0 { 0 } else { step.amount };
+        (0..count).map(|offset| Self::seat(step.asset, u64::from(step.seat) + offset))
+    }
 }
 
 /// What `judge` makes of each of `seats`.
@@ -142,9 +148,7 @@ impl Rules for Ticketing {
             CREATE_EVENT | CREATE_NUMBERED_EVENT => smallvec![Self::event(event), Self::seats_left(event)],
             _ => smallvec![Self::event(event)],
         };
-        if step.seat != 0 {
-            keys.extend((0..step.amount).map(|offset| Self::seat(event, u64::from(step.seat) + offset)));
-        }
+        keys.extend(Self::seats(step));
         keys
     }
 

@@ -13,7 +13,7 @@ use super::{Judge, evm::Blame};
 use crate::{
     Promise,
     findings::Gap,
-    model::{self, Key, Run, Use, Value},
+    model::{self, Key, Note, Run, Use, Value},
     replay::Trace,
     transactions::Transaction,
 };
@@ -100,18 +100,25 @@ impl Judge<'_> {
             })
     }
 
-    /// Whether the blamed part refunds a holder who has not signed, at an event that accepts another money too.
+    /// Whether the blamed part refunds a holder who has not signed, for a free seat or at an event that accepts several monies.
     fn lacked_consent(&self, known: &Transaction, bundle: &Bundle, failure: Failure) -> Option<bool> {
-        let family = |name: &Name| name.as_str().split('-').next().map(str::to_owned);
-        let refunds =
-            bundle.steps.iter().filter(|it| it.action == REFUND_TICKET && Some(it.ledger) == failure.ledger);
+        let steps = || bundle.steps.iter().filter(|it| Some(it.ledger) == failure.ledger);
+        let has_several = |accepts: &[Name]| accepts.iter().any(|it| *it != accepts[0]);
+        let refunds = steps().filter(|it| it.action == REFUND_TICKET);
         for refund in refunds.filter(|refund| bundle.steps.iter().all(|it| it.from != refund.to)) {
-            let (window, paid_on) =
-                (self.window(known, bundle, refund.ledger)?, bundle.payment_of(refund)?.ledger);
-            if let Value::Terms(event) =
-                self.value(window.place, &Key::Event(refund.asset), *window.positions.end())
-                && event.accepts.iter().any(|it| family(it) != family(&paid_on))
-            {
+            let window = self.window(known, bundle, refund.ledger)?;
+            let keys: Vec<_> = model::keys(bundle, refund).into_iter().map(|(key, _)| key).collect();
+            let needs_holder = |position| {
+                keys.iter().any(|key| match (key, self.value(window.place, key, position)) {
+                    (Key::Event(_), Value::Terms(event)) => has_several(&event.accepts),
+                    (Key::Event(_), _) => {
+                        steps().any(|it| it.asset == refund.asset && has_several(&it.accepts))
+                    }
+                    (_, Value::Note(note)) => *note == Note::Paid(0),
+                    _ => false,
+                })
+            };
+            if self.at_some_point(&window, &keys, needs_holder) {
                 return Some(true);
             }
         }

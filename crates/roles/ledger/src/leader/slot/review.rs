@@ -56,7 +56,7 @@ pub(super) fn review(
         let veto = bundle.map_or(Some(Veto::NotNow), |bundle| {
             let veto = settings.policy.review(ledger, link.whole(), bundle);
             veto.or_else(|| {
-                review_refunds(network, ledger, &bundle.bundle, |key| chain.views_in_chain(&[key]).pop())
+                review_refunds(network, ledger, &bundle.bundle, |key| chain.views_for_batch(&[key]).pop())
             })
         });
         match veto {
