@@ -55,7 +55,7 @@ From format 11 the group avoids the two runs: it logs hashes of its old frames w
 They go into one more stream of history, whose note lists the frames that it covers. The tree covers that stream like any other, so fetching, backups and restores needed no change, and replicas' different times of pruning do not matter. A range that is damaged or unconfirmed is passed over, and tried again in the next round.
 By arithmetic it logs 0.5% of the old frames, once, and reads at most 40 MiB a second.
 
-`no_archive_takes_a_false_last_copy_of_a_frame_that_is_older_than_the_hashes` and `old_frames_get_hashes_after_the_switch_and_only_on_a_majoritys_word` show it.
+`no_archive_takes_a_false_last_copy_of_a_frame_that_is_older_than_the_hashes` and `old_frames_get_hashes_only_on_a_majoritys_word` show it.
 
 ## What is left
 

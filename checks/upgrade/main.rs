@@ -20,7 +20,7 @@ use sb_testkit::{ARCHIVES, GIVE_UP, PAYMENTS, assert_refused, copy, eventually, 
 use sb_testkit::{fleet::Fleet, indexer::Indexer, load::Load};
 use traffic::Traffic;
 
-const NO_WAY_BACK: &str = "has been switched to format 11, and this program's newest is 10";
+const NO_WAY_BACK: &str = "has been switched to format 12, and this program's newest is 11";
 
 async fn keeps_up(indexer: &Indexer, fleet: &Fleet) {
     let height = fleet.leader(PAYMENTS).await.role.gauges["height"] as u64;
@@ -88,13 +88,13 @@ async fn both_releases_work_side_by_side_under_load() {
     roll(&fleet, 0, New).await;
     lead_all_from(&fleet, 1).await;
     until_checkpoints(&fleet).await;
-    until_status_says(&fleet, &format!("format 10 is in use, and {on_first} of 20 nodes have format 11"))
+    until_status_says(&fleet, &format!("format 11 is in use, and {on_first} of 20 nodes have format 12"))
         .await;
     refill(&mut fleet, 0, New).await;
     lead_all_from(&fleet, 0).await;
     traffic.flows(&fleet).await;
     fleet.binary = New.program();
-    assert_refused(try_to_switch(&fleet, "").await, "run a program that lacks format 11");
+    assert_refused(try_to_switch(&fleet, "").await, "run a program that lacks format 12");
 
     roll(&fleet, 1, New).await;
     lead_all_from(&fleet, 1).await;
@@ -120,16 +120,16 @@ async fn a_network_under_load_is_upgraded_node_by_node_and_can_go_back_until_the
     until_checkpoints(&fleet).await;
     fleet.run("backup backups").await.unwrap();
     roll_all(&mut fleet, &traffic, Old).await;
-    until_status_says(&fleet, "format 10 is in use on 20 of 20 nodes").await;
+    until_status_says(&fleet, "format 11 is in use on 20 of 20 nodes").await;
     let indexer = restart(indexer, &fleet).await;
     fleet.run("restore backups --out restored-by-old --accept-data-loss").await.unwrap();
 
     roll_all(&mut fleet, &traffic, New).await;
-    until_status_says(&fleet, "20 of 20 nodes have format 11: run `superbuilder admin switch-format`").await;
+    until_status_says(&fleet, "20 of 20 nodes have format 12: run `superbuilder admin switch-format`").await;
     let indexer = restart(indexer, &fleet).await;
     try_to_switch(&fleet, "").await.unwrap();
     traffic.flows(&fleet).await;
-    until_status_says(&fleet, "format 11 is in use on 20 of 20 nodes").await;
+    until_status_says(&fleet, "format 12 is in use on 20 of 20 nodes").await;
     until_checkpoints(&fleet).await;
 
     assert_too_old(&mut fleet, "status").await;
@@ -164,7 +164,7 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
     fleet.binary = New.program();
     roll(&fleet, 0, New).await;
     roll(&fleet, 1, New).await;
-    assert_refused(try_to_switch(&fleet, "--without h2").await, "run a program that lacks format 11");
+    assert_refused(try_to_switch(&fleet, "--without h2").await, "run a program that lacks format 12");
     fleet.stop(2).await;
     copy(&fleet.path("machine-2"), &fleet.path("as-it-was"));
     assert_refused(try_to_switch(&fleet, "").await, "start it, or give `--without h2`");
@@ -173,11 +173,11 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
 
     // Only their peers tell its nodes of the switch.
     boot(&mut fleet, 2, New, "");
-    until_all(&fleet, "all are ready in format 11", |it| it.role.ready && it.format == 11).await;
+    until_all(&fleet, "all are ready in format 12", |it| it.role.ready && it.format == 12).await;
     fleet.stop(2).await;
     assert_eq!(
         NetworkFile::load(&machine(&fleet, 2).network_file()).unwrap().format.map(|it| it.number),
-        Some(10)
+        Some(11)
     );
     assert_no_way_back(&mut fleet, 2).await;
 
@@ -203,5 +203,5 @@ async fn a_host_that_was_down_for_the_switch_comes_back_only_with_the_new_releas
 async fn a_new_network_begins_in_the_newest_format() {
     let fleet = found(New).await;
     fleet.pay(true).await;
-    until_status_says(&fleet, "format 11 is in use on 20 of 20 nodes").await;
+    until_status_says(&fleet, "format 12 is in use on 20 of 20 nodes").await;
 }

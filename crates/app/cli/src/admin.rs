@@ -146,7 +146,7 @@ enum Change {
     },
     /// End an upgrade: have the network use this program's newest format. Older releases cannot run it afterwards.
     ///
-    /// A network from before format 10 is switched while all its hosts are stopped.
+    /// A network from before format 11 is switched while all its hosts are stopped.
     SwitchFormat {
         /// Hosts that are down. Their nodes come back only with a program that has the format.
         #[arg(long, value_delimiter = ',', value_name = "HOST,...")]

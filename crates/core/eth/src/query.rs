@@ -73,10 +73,9 @@ pub enum Query {
     /// Otherwise it waits for their cut.
     FreeNonce { account: Address, is_pending: bool },
     /// [`Answer::Word`]: the cursor of an installed `filter`, which is first raised to `at_least`. Only the replica that
-    /// answers remembers it. From [`since::SHARED_CURSORS`](sb_protocol::format::since::SHARED_CURSORS).
+    /// answers remembers it.
     RaiseCursor { filter: B256, at_least: U256 },
-    /// [`Answer::UsedNonces`]: the places of those that their accounts have used. From
-    /// [`since::USED_NONCES`](sb_protocol::format::since::USED_NONCES).
+    /// [`Answer::UsedNonces`]: the places of those that their accounts have used.
     UsedNonces(Vec<(Address, u64)>),
 }
 

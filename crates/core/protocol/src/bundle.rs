@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Address, Data, Hash, Hint, MAX_WEIGHT, Name, Network, Refusal, Signature, action, byte_string, eip712,
-    format::since, intact, sabotage::Bug, text,
+    intact, sabotage::Bug, text,
 };
 
 /// The most steps in a bundle.
@@ -221,42 +221,17 @@ impl Bundle {
         if self.weight() > MAX_WEIGHT { Err(Refusal::TooLarge) } else { Ok(()) }
     }
 
-    /// The further rules for a bundle that has never been saved, on a network of this `format`. Only its home knows
-    /// that, so nobody else may refuse a bundle by them.
-    pub fn check_new(&self, network: &Network, format: u16) -> Result<(), Refusal> {
-        self.check_format(network, format)?;
+    /// The further rules for a bundle that has never been saved. Only its home knows that, so nobody else may refuse a
+    /// bundle by them.
+    pub fn check_new(&self, network: &Network) -> Result<(), Refusal> {
         network.departures.check(self)?;
         let has_empty_name = |step: &Step| step.accepts.iter().any(|name| name.is_empty());
         match (1..).zip(&self.steps).find(|(_, step)| has_empty_name(step)) {
-            Some((step, _)) if format >= since::NO_EMPTY_ACCEPTS => {
+            Some((step, _)) => {
                 Err(Refusal::InvalidStep { step, detail: "`accepts` has an empty name".into() })
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
-    }
-
-    /// Checks that a network in this `format` knows all its steps.
-    pub fn check_format(&self, network: &Network, format: u16) -> Result<(), Refusal> {
-        // A team's own kind of ledger may have had an action of this name all along.
-        let is_ticketing =
-            |step: &Step| network.ledger(step.ledger).is_some_and(|it| it.kind == action::kind::TICKETING);
-        (1..).zip(&self.steps).try_for_each(|(number, step)| {
-            let first = match step.action {
-                _ if step.expects_log() => since::EXPECTED_LOGS,
-                action::SELL_TICKET if is_ticketing(step) => since::SIGNED_SALES,
-                action::RESERVE_SEATS
-                | action::RELEASE_SEATS
-                | action::RECORD_PRICES
-                | action::RETURN_TICKET
-                | action::REDEEM_TICKET
-                    if is_ticketing(step) =>
-                {
-                    since::CARTS_AND_DOORS
-                }
-                _ => return Ok(()),
-            };
-            (format >= first).then_some(()).ok_or(Refusal::NotSwitched { step: number, format: first })
-        })
     }
 
     /// A payment pays for at most one purchase, and earns points at most once.

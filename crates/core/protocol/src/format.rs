@@ -43,32 +43,16 @@ pub mod since {
     pub const REVERTS_ARE_FINAL: u16 = 11;
     /// A checkpoint's head begins with the number of its format. See [`wire::versioned`](crate::wire::versioned).
     pub const VERSIONED_HEADS: u16 = 11;
-    /// A group logs hashes of its frames from before it had archives.
-    pub const OLD_FRAME_HASHES: u16 = 11;
-    /// A group logs the marks that it has witnessed with all their fields.
-    pub const WHOLE_MARKS: u16 = 11;
-    /// An archive tells its groups which of its incarnations only a pause has ended.
-    pub const TOLD_PAUSES: u16 = 11;
-    /// A home refuses a new bundle with an empty name in `accepts`.
-    pub const NO_EMPTY_ACCEPTS: u16 = 11;
-    /// Gateways serve Ethereum's installed filters, whose cursors the ledger's leader keeps too.
-    pub const SHARED_CURSORS: u16 = 11;
-    /// An EVM ledger tells gateways which of many nonces are used.
-    pub const USED_NONCES: u16 = 11;
     /// What an EVM ledger refuses to run fails as `rule_broken`, and a simulation gives the cause of a failure.
     pub const EVM_CAUSES: u16 = 11;
     /// A `call` with data fails if it finds neither code nor a precompile.
     pub const CALLS_NEED_CODE: u16 = 11;
     /// A bundle may have `expect-log` steps.
     pub const EXPECTED_LOGS: u16 = 11;
-    /// A builder group logs each ledger's last unprotected mark.
-    pub const LOGGED_UNPROTECTED_MARKS: u16 = 11;
     /// A saved single never runs once a cut has heard from outside that it has expired.
     pub const TOO_LATE_SINGLES: u16 = 11;
     /// Keys can change.
     pub const KEY_CHANGES: u16 = 11;
-    /// A log holds bundles in sheets, which workers have encoded and compressed.
-    pub const SHEETS: u16 = 11;
     /// A ledger can leave.
     pub const DEPARTURES: u16 = 11;
     /// A ledger can belong to another party.
@@ -78,14 +62,8 @@ pub mod since {
     /// Blocks are shelved in the [`packed`](crate::packed) form, and statuses without what their neighbours share.
     /// A table copies nothing forward while its journal is short.
     pub const SHORT_RECORDS: u16 = 11;
-    /// Under rounds, a single can run as it is saved.
-    pub const EARLY_SINGLES: u16 = 11;
-    /// A ticketing ledger takes `sell-ticket` steps.
-    pub const SIGNED_SALES: u16 = 11;
     /// A ticketing ledger reserves seats, records their prices, and lets holders return and redeem tickets.
     pub const CARTS_AND_DOORS: u16 = 11;
-    /// A ledger signs a block's own section by itself, for the proof of a single's place.
-    pub const PLACE_PROOFS: u16 = 11;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.
@@ -126,7 +104,7 @@ impl Format {
     /// That of a network whose file names none.
     pub const FIRST: u16 = 9;
     /// The oldest in which a node runs. It is the newest of the last release, so that both can work side by side.
-    pub const OLDEST_RUN: u16 = 10;
+    pub const OLDEST_RUN: u16 = 11;
 
     /// Those in which a node of this program runs.
     pub fn runnable() -> std::ops::RangeInclusive<u16> {

@@ -8,7 +8,7 @@ use std::{
 
 use sb_group::{Configuration, HistoryMessage, Message, SealCheck, SignedMark, WitnessMessage};
 use sb_host::{Bytes, Channel, Disk, Done, Fatal, Host, Lane, Process};
-use sb_protocol::{ArchiveSets, KeyChanges, Name, NodeId, format::since, wire};
+use sb_protocol::{ArchiveSets, KeyChanges, Name, NodeId, wire};
 use sb_replica::{
     Heard,
     archive::{FromArchive, ToArchive},
@@ -303,7 +303,7 @@ impl Archive {
             ToArchive::WantSources => {
                 let sources = self.groups.get(&from.group).and_then(Group::sources).map(FromArchive::Sources);
                 let paused = self.pauses.told(self.shared.peers.incarnation(), self.clocks_ms);
-                let paused = paused.filter(|_| host.format() >= since::TOLD_PAUSES).map(FromArchive::Paused);
+                let paused = paused.map(FromArchive::Paused);
                 return sources
                     .iter()
                     .chain(&paused)

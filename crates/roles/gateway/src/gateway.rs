@@ -291,7 +291,7 @@ impl Gateway {
                 if matches!(request, Request::Cancel(_)) && !self.waste.admit_cancellation(origin) {
                     return Err(Rule::Waste.refusal().into());
                 }
-                let plan = plans::plan(&self.config, host.format(), request);
+                let plan = plans::plan(&self.config, request);
                 self.pursue(host, call, origin, plan);
             }
         }

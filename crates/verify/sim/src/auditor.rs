@@ -158,10 +158,13 @@ impl Auditor {
         }
         let chains = BothChains { blocks: self.chains, eth: eth.0 };
         let (network, genesis) = (story.world.network.clone(), story.world.plan.genesis.clone());
-        let before_format_11 = story.world.plan.format < 11;
         let has_rounds = story.world.has_had_rounds;
-        let allowances =
-            Allowances { group_clocks_ms: 1000, before_format_11, has_rounds, ..Allowances::default() };
+        let allowances = Allowances {
+            group_clocks_ms: 1000,
+            before_format_11: false,
+            has_rounds,
+            ..Allowances::default()
+        };
         let options =
             Options { threads: 1, window_ms: None, liar: None, has_lying_gateway: self.has_lying_gateway };
         let setting = Setting { network, genesis, allowances };

@@ -8,10 +8,7 @@
 //!
 //! With rounds, a probe that is sent to a network in which all is well must land within [`in_rounds_ms`].
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-};
+use std::{collections::BTreeMap, mem};
 
 use sb_ledger::BlockSize;
 use sb_protocol::{BundleId, Name, NodeId};
@@ -55,16 +52,7 @@ pub(crate) struct BundleWaits {
     conditions: BTreeMap<NodeId, (Conditions, bool, Option<u64>)>,
     /// When that last changed for any replica of each group.
     changed_ms: BTreeMap<Name, u64>,
-    /// Since when each archive that is paused has been so.
-    paused_since_ms: BTreeMap<NodeId, u64>,
-    /// The archives that have had a pause which the network's format takes for a restart, since all was last well.
-    paused_too_long: BTreeSet<NodeId>,
 }
-
-/// Rule 17: an archive that is paused for longer begins a new incarnation.
-const LONGEST_PAUSE_MS: u64 = 2000;
-/// By then a builder group that hears every ledger trusts the new incarnations.
-const TRUSTED_AFTER_MS: u64 = 2000;
 
 impl BundleWaits {
     pub(crate) fn look(
@@ -76,10 +64,9 @@ impl BundleWaits {
     ) {
         self.clock_errors.look(world, episode);
         self.note_faults(world);
-        self.note_paused_archives(world, monitor);
         self.note_unrest(world, monitor);
         for builder in world.network.builders.iter().map(|builder| builder.name) {
-            if awaits_an_ill_ledger(world, monitor, builder, &self.paused_too_long) {
+            if awaits_an_ill_ledger(world, monitor, builder) {
                 self.changed_ms.insert(builder, world.now_ms);
             }
         }
@@ -154,24 +141,6 @@ impl BundleWaits {
         }
     }
 
-    /// From format 11 a leader can rule out a rollback after a pause, so no pause excuses a wait.
-    /// Before that, pauses excuse none once every node has been well for [`TRUSTED_AFTER_MS`].
-    fn note_paused_archives(&mut self, world: &World, monitor: &Monitor) {
-        if monitor.has_all_been_well(world, TRUSTED_AFTER_MS) {
-            self.paused_too_long.clear();
-        }
-        for id in world.archive_ids() {
-            if !world.node(id).conditions.is_paused || world.format >= sb_protocol::format::since::TOLD_PAUSES
-            {
-                self.paused_since_ms.remove(&id);
-            } else if world.now_ms
-                > *self.paused_since_ms.entry(id).or_insert(world.now_ms) + LONGEST_PAUSE_MS
-            {
-                self.paused_too_long.insert(id);
-            }
-        }
-    }
-
     fn quiet_since_ms(&self, world: &World, id: BundleId, probe: &Transaction) -> u64 {
         let changes_ms = groups(world, id, probe).filter_map(|group| self.changed_ms.get(&group).copied());
         changes_ms.fold(probe.sent_ms, u64::max)
@@ -199,15 +168,13 @@ fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Ite
     probe.signed.bundle.ledgers().into_iter().chain(world.network.home(&id))
 }
 
-/// Whether rule 17 holds the group up: most of its archives have restarted, are new or were `paused`, and its leader tells the operator that it
+/// Whether rule 17 holds the group up: most of its archives have restarted or are new, and its leader tells the operator that it
 /// must therefore hear a ledger which is indeed not healthy. Its bundles must land in time once that ledger is.
-fn awaits_an_ill_ledger(world: &World, monitor: &Monitor, builder: Name, paused: &BTreeSet<NodeId>) -> bool {
+fn awaits_an_ill_ledger(world: &World, monitor: &Monitor, builder: Name) -> bool {
     let archives = world.archives().serving(builder).map_or_else(Vec::new, |set| world.members(set.name));
     let restarted = archives
         .iter()
-        .filter(|&&id| {
-            world.node(id).life > 1 || paused.contains(&id) || usize::from(id.number) >= archives.len()
-        })
+        .filter(|&&id| world.node(id).life > 1 || usize::from(id.number) >= archives.len())
         .count();
     let is_awaited = |ledger: Name| {
         let status = world.leader(builder).and_then(|id| world.node(id).role()?.status());

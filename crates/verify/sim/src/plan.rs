@@ -13,7 +13,7 @@ use sb_protocol::{
         ANYONE,
         kind::{EVM, LOYALTY, MARKETPLACE, PAYMENTS, TICKETING},
     },
-    format::{Format, since},
+    format::Format,
     wire,
 };
 
@@ -151,7 +151,7 @@ pub(crate) struct Plan {
     /// The number of the network's format.
     pub(crate) format: u16,
     pub(crate) has_damaged_tails: bool,
-    /// As the network is founded. It has no effect with several builder groups, or in format 10.
+    /// As the network is founded. It has no effect with several builder groups.
     pub(crate) round_ms: u64,
     /// If set, each offer of a whole link comes in two batches, and the last not before this far into the slot.
     pub(crate) batches_until_ms: Option<u64>,
@@ -370,8 +370,7 @@ impl Plan {
             }
             // It comes last, and no disaster follows, since a restore cannot take back a ledger that has left.
             let may_leave = self.liar.is_none() && !self.has_disaster && self.network.ledgers.len() > 2;
-            if may_leave && self.format >= since::DEPARTURES && Dice::new(self.seed, "departures").percent(10)
-            {
+            if may_leave && Dice::new(self.seed, "departures").percent(10) {
                 self.changes.push(Change::Leave);
             }
         }
@@ -443,9 +442,9 @@ impl Plan {
         self
     }
 
-    /// Half of the networks that have yet to be switched get their offers as from a builder of the last release.
     fn with_batches(self, focus: &Focus) -> Self {
         let dice = &mut Dice::new(self.seed, "batches");
+        // Half of the networks that have yet to be switched get them too.
         let has_batches = dice.percent(50) && self.format == Format::OLDEST_RUN || focus.batches;
         Self {
             batches_until_ms: has_batches.then(|| self.network.slot_ms * dice.pick(&[0, 4, 10]) / 100),

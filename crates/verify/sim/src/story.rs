@@ -113,27 +113,16 @@ impl Story {
         Self::of(Plan { format: sb_protocol::format::Format::OLDEST_RUN, ..calm(seed, network, genesis) })
     }
 
-    /// The same, with sizes at which a small genesis fills many frames.
-    pub fn start_unswitched_with_tiny_files(seed: u64, network: Network, genesis: Genesis) -> Self {
-        let format = sb_protocol::format::Format::OLDEST_RUN;
-        Self::of(Plan { format, has_tiny_files: true, ..calm(seed, network, genesis) })
-    }
-
     /// The same as [`Story::start`], but every tail that a gateway gives back is damaged. Its notes are sound.
     pub fn start_with_damaged_tails(seed: u64, network: Network, genesis: Genesis) -> Self {
         Self::of(Plan { has_damaged_tails: true, ..calm(seed, network, genesis) })
     }
 
-    /// The same, with frequent checkpoints, and with each offer in two batches, as the last release makes them. The last
+    /// The same as [`Story::start_without_rounds`], with frequent checkpoints, and with each offer in two batches. The last
     /// comes after `close_ms` into the slot.
-    pub fn start_unswitched_with_batches(
-        seed: u64,
-        network: Network,
-        genesis: Genesis,
-        close_ms: u64,
-    ) -> Self {
-        let (format, batches_until_ms) = (sb_protocol::format::Format::OLDEST_RUN, Some(close_ms));
-        Self::of(Plan { format, batches_until_ms, has_tiny_files: true, ..calm(seed, network, genesis) })
+    pub fn start_with_batches(seed: u64, network: Network, genesis: Genesis, close_ms: u64) -> Self {
+        let batches_until_ms = Some(close_ms);
+        Self::of(Plan { batches_until_ms, has_tiny_files: true, ..Plan::calm(seed, network, genesis) })
     }
 
     /// The same as [`Story::start`], with rounds of `round_ms`, and with frequent checkpoints.

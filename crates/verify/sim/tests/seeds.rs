@@ -121,7 +121,7 @@ fn no_fault_of_the_store_keeps_an_outage_a_retention_an_override_or_a_restore_fr
         for fault in ["down", "hung", "emptied", "rotten"] {
             for beside in [
                 "--long-outage",
-                "--long-outage --format 10",
+                "--long-outage --format 11 --round-ms 0",
                 "--long-outage --retention-s 4",
                 "--changes override,override",
                 "--changes override,restore",

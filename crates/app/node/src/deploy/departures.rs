@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use sb_group::UNFINISHED_GAUGE;
-use sb_protocol::{Departure, Name, NodeId, Reference, format::since};
+use sb_protocol::{Departure, Name, NodeId, Reference};
 use serde::{Deserialize, Serialize};
 
 use super::archives::witness_awaited_by;
@@ -53,11 +53,6 @@ impl Deployment {
 
     fn check_may_close(&self, ledger: Name) -> Result<()> {
         let network = &self.file.network;
-        ensure!(
-            self.file.format_number() >= since::DEPARTURES,
-            "a ledger can leave only from format {}: first run `superbuilder admin switch-format`",
-            since::DEPARTURES
-        );
         ensure!(
             !self.file.founding.contains(&ledger),
             "{ledger} is still being added: run `superbuilder admin withdraw-ledger {ledger}`"

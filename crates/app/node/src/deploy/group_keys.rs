@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach, format::since};
+use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach};
 
 use super::{Deployment, Host};
 use crate::OperatorFolder;
@@ -61,11 +61,6 @@ impl Deployment {
 
     /// Refuses unless every group and every set of archives can learn of a new key now.
     pub(super) fn check_keys_can_change(&self) -> Result<()> {
-        ensure!(
-            self.file.format_number() >= since::KEY_CHANGES,
-            "keys change only from format {}: first run `superbuilder admin switch-format`",
-            since::KEY_CHANGES
-        );
         ensure!(
             self.estate.leaving.is_empty() && self.estate.overriding.is_empty() && !self.estate.is_held_back,
             "another change is under way: run `superbuilder admin finish` first"

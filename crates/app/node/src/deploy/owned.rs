@@ -4,7 +4,7 @@
 //! requests that the owner's replicas allow. Journal: journal/ledgers-of-other-parties.md.
 
 use anyhow::{Error, Result, bail, ensure};
-use sb_protocol::{LedgerInfo, Name, NodeId, format::since};
+use sb_protocol::{LedgerInfo, Name, NodeId};
 
 use super::{Deployment, Override, Parting};
 use crate::admin::{Admin, Operation, RecoveryStatus};
@@ -14,11 +14,6 @@ impl Deployment {
     /// Takes in a ledger's first or next `charter`, unless it has that. Returns the nodes for [`Deployment::finish`].
     pub fn accept(&mut self, charter: OwnerCharter) -> Result<Vec<NodeId>> {
         let ledger = charter.founding.ledger;
-        ensure!(
-            self.file.format_number() >= since::OWNERS,
-            "a ledger can belong to another party only from format {}: first run `superbuilder admin switch-format`",
-            since::OWNERS
-        );
         charter.check(&self.file).map_err(Error::msg)?;
         self.check_hosts_are_its_own(&charter)?;
         let earlier = self.file.owners.get(&ledger).cloned();

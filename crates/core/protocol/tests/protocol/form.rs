@@ -260,35 +260,19 @@ fn a_wallet_gives_the_hint_that_recovery_finds() {
 }
 
 #[test]
-fn an_expected_log_follows_a_call_on_its_ledger_and_needs_format_11() {
+fn an_expected_log_follows_a_call_on_its_ledger() {
     let [pay, buy] = &checkout().steps[..] else { panic!("a checkout has two steps") };
     let call = Step::call(buy.ledger, buy.from, pay.to, vec![1]);
     let log = Step::expect_log(buy.ledger, buy.from, pay.to, &[[1; 32]]);
     let ragged = Step { data: vec![1; 33].into(), ..log.clone() };
     let bundle = |steps: &[&Step]| Bundle { steps: steps.iter().copied().cloned().collect(), ..checkout() };
     let good = bundle(&[pay, &call, &log, &log]);
-    assert_eq!((good.check_expected_logs(buy.ledger), good.check_new(&network(), 11)), (Ok(()), Ok(())));
-    assert_eq!(good.check_new(&network(), 10), Err(NotSwitched { step: 3, format: 11 }));
+    assert_eq!((good.check_expected_logs(buy.ledger), good.check_new(&network())), (Ok(()), Ok(())));
     for steps in [&[&log][..], &[&call, pay, &log], &[pay, buy, &log], &[&call, &ragged]] {
         let refusal = bundle(steps).check_expected_logs(buy.ledger);
         assert!(
             matches!(refusal, Err(InvalidStep { step, .. }) if usize::from(step) == steps.len()),
             "{steps:?}"
         );
-    }
-}
-
-#[test]
-fn the_steps_of_a_shop_need_format_11_on_a_ticketing_ledger_alone() {
-    use action::*;
-    for action in [SELL_TICKET, RESERVE_SEATS, RELEASE_SEATS, RECORD_PRICES, RETURN_TICKET, REDEEM_TICKET] {
-        let mut bundle = checkout();
-        bundle.steps[1].action = action;
-        assert_eq!(bundle.check_new(&network(), 11), Ok(()));
-        assert_eq!(bundle.check_new(&network(), 10), Err(NotSwitched { step: 2, format: 11 }));
-
-        let mut other_kinds = network();
-        other_kinds.ledgers.iter_mut().for_each(|ledger| ledger.kind = Name::new("ferry"));
-        assert_eq!(bundle.check_new(&other_kinds, 10), Ok(()));
     }
 }

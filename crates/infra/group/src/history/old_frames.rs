@@ -5,7 +5,7 @@
 //! disk or memory can make true frames look false.
 
 use sb_host::{Host, Lane};
-use sb_protocol::{Hash, Hasher, format::since, wire};
+use sb_protocol::{Hash, Hasher, wire};
 use sb_replica::Replica;
 use sb_store::{FrameRange, OldHashes, Store, StoreError};
 
@@ -126,9 +126,9 @@ impl OldFrames {
     }
 }
 
-/// A replica's store and its group's members, if its log has come to a format that has these hashes.
+/// A replica's store and its group's members.
 fn view(replica: &Replica<GroupMachine<impl RoleState>>) -> Option<(&Store, &[u16])> {
-    let (machine, store) = replica.machine().filter(|(it, _)| it.format.number >= since::OLD_FRAME_HASHES)?;
+    let (machine, store) = replica.machine()?;
     Some((store, machine.configuration.as_ref()?.network.members(replica.id().group)?))
 }
 

@@ -6,7 +6,6 @@ use std::{collections::BTreeMap, sync::Arc};
 use sb_host::{Host, Lane};
 use sb_protocol::{
     BundleId, CheckedBundle, Checks, Hint, Name, Network, NodeId, Refusal, SignedBundle, Vectors,
-    format::since,
 };
 use serde::{Deserialize, Serialize};
 
@@ -117,13 +116,12 @@ impl CheckJob {
     pub(crate) fn start(self, host: &mut dyn Host, network: &Arc<Network>, row_maker: Option<RowMaker>) {
         let Self { number: job, purpose, bundles, asked_by } = self;
         let (network, checks) = (network.clone(), purpose.checks(host));
-        let logs_sheets = host.format() >= since::SHEETS;
         let work = move || {
             let verdicts = checks.run(bundles.to_vec(), &network);
             let verdicts = Vec::from_iter(verdicts.into_iter().map(|verdict| verdict.map(Arc::new)));
             let sheet = asked_by.is_none().then(|| Sheet::of(verdicts.iter().flatten().cloned().collect()));
             if let Some(sheet) = &sheet {
-                logs_sheets.then(|| sheet.packed());
+                sheet.packed();
                 row_maker.inspect(|make| make(sheet));
             }
             let checked = Checked { verdicts, sheets: Vec::from_iter(sheet) };

@@ -266,13 +266,7 @@ impl<L: Leader> Context<'_, L> {
         proposal_id
     }
 
-    /// Like [`Context::propose`], for a command that only brings bundles. No slot waits for the archives to have it.
-    pub fn propose_delivery(&mut self, command: <L::RoleState as RoleState>::Command) -> Option<ProposalId> {
-        self.propose_bundles(Command::Own(command))
-    }
-
-    /// The same for one whose bundles are in `sheets`. The log must have come to
-    /// [`since::SHEETS`](sb_protocol::format::since::SHEETS).
+    /// Like [`Context::propose`], for a command that only brings the bundles in `sheets`. No slot waits for the archives to have it.
     pub fn propose_sheets(
         &mut self,
         sheets: Vec<Arc<Sheet>>,

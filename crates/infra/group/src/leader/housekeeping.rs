@@ -28,7 +28,7 @@ impl<L: Leader> Leadership<L> {
         let second = time_ms.saturating_sub(TIDY_OFFSET_MS) / 1000;
         if mem::replace(&mut self.tidied_second, second) != second {
             if let Some(witness) = cx.rollback.witness().filter(|&it| *it != cx.machine().0.witness) {
-                cx.propose_any(&Command::witness(witness.clone(), cx.format()));
+                cx.propose_any(&Command::Witness(witness.clone()));
             }
             if !self.to_close.is_empty() {
                 cx.propose_any(&Command::Close(mem::take(&mut self.to_close).into_iter().collect()));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{BundleId, CheckedBundle, Refusal, SignedBundle, Status, format::since};
+use sb_protocol::{BundleId, CheckedBundle, Refusal, SignedBundle, Status};
 use sb_store::StoreError;
 
 use super::{Awaited, Leadership, pulses::NextPulse};
@@ -207,10 +207,7 @@ impl<L: Leader> Leadership<L> {
             }
             let is_late = next_cut_ms > last_cut_ms
                 || self.copies.is_late(&bundle.bundle, &bundle.signatures, arrived_ms);
-            match (
-                cx.judge_by_time(&limits, &bundle.id, is_late),
-                bundle.bundle.check_new(cx.network, cx.format()),
-            ) {
+            match (cx.judge_by_time(&limits, &bundle.id, is_late), bundle.bundle.check_new(cx.network)) {
                 (TimeVerdict::Refuse(refusal), _) => return Err(refusal),
                 (TimeVerdict::Expired, _) => return Ok(bundle.id),
                 // It is left out like one that has expired, since an earlier copy may be from before the rule that it breaks.
@@ -295,13 +292,7 @@ impl<L: Leader> Leadership<L> {
             let checked = Vec::from_iter(bundles.iter().map(|it| it.bundle.clone()));
             sheets = Sheet::covering(&checked, &sheets);
             let verified = cx.saves_singles().then(|| self.second_checks.take(&checked, self.flushed_ms));
-            let save = match verified {
-                _ if cx.format() >= since::SHEETS => {
-                    Command::Sheets(sheets.clone(), SheetsFor::Save { verified: verified.unwrap_or(0) })
-                }
-                Some(verified) => Command::VerifyAndSave(checked, verified),
-                None => Command::Save(checked),
-            };
+            let save = Command::Sheets(sheets.clone(), SheetsFor::Save { verified: verified.unwrap_or(0) });
             let proposal_id = cx.propose_bundles(save);
             self.awaited.extend(proposal_id.map(|proposal_id| (proposal_id, Awaited::Save(calls))));
         }

@@ -1,6 +1,6 @@
 //! A replica as the witness of other groups: it takes their marks, and answers their questions.
 
-use sb_protocol::{Name, Network, NodeId, format::since};
+use sb_protocol::{Name, Network, NodeId};
 use sb_replica::{Mark, Replica, Standing};
 
 use super::{Rollback, Scope, witness};
@@ -65,8 +65,7 @@ impl Rollback {
         }
         let furthest =
             *self.unprotected.entry(ledger).and_modify(|it| *it = it.later(signed)).or_insert(signed);
-        if let (Some(lead), Some((machine, _))) = (&mut self.lead, scope.replica.machine())
-            && machine.format.number >= since::LOGGED_UNPROTECTED_MARKS
+        if let Some(lead) = &mut self.lead
             && scope.is_builder()
             && scope.network.ledger(ledger).is_some()
         {
@@ -167,9 +166,9 @@ impl super::Lead {
     fn end_silence<C: RoleState>(&mut self, scope: &mut Scope<C>, group: Name) {
         if self.silences.is_ended_by(scope.host.uptime_ms(), group)
             && self.witness.set_aside(scope.network, group)
-            && let Some((machine, _)) = scope.replica.machine()
+            && scope.replica.machine().is_some()
         {
-            scope.propose(&Command::witness(self.witness.clone(), machine.format.number));
+            scope.propose(&Command::Witness(self.witness.clone()));
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_protocol::format::since;
 use sb_protocol::{BundleId, CheckedBundle, wire};
 use sb_replica::archive::Incarnations;
 use sb_store::OldHashes;
@@ -21,7 +20,7 @@ pub enum Command<C> {
     Cancel(BundleId),
     /// Housekeeping.
     Tidy(Tidy),
-    /// Before [`since::WHOLE_MARKS`]: a [`Command::Witness`], in its old form.
+    /// Before format 11: a [`Command::Witness`], in its old form.
     OldWitness(#[serde(with = "old_witness")] Witness),
     /// One of the role's own.
     Own(C),
@@ -66,7 +65,7 @@ pub enum Command<C> {
     Witness(Witness),
     /// From format 11: hashes, which a majority has confirmed, of frames that had none. Its time is not used.
     OldHashes(OldHashes),
-    /// From [`since::SHEETS`]: bundles, and what they are for. It is never compressed again.
+    /// Bundles, and what they are for. It is never compressed again.
     Sheets(Vec<Arc<Sheet>>, SheetsFor<C>),
 }
 
@@ -121,11 +120,6 @@ impl<C: Serialize> Command<C> {
 }
 
 impl<C> Command<C> {
-    /// The command that keeps `marks`, in a log that has come to `format`.
-    pub(crate) fn witness(marks: Witness, format: u16) -> Self {
-        if format >= since::WHOLE_MARKS { Self::Witness(marks) } else { Self::OldWitness(marks) }
-    }
-
     pub(super) fn has_time(&self) -> bool {
         !matches!(
             self,

@@ -29,14 +29,12 @@ struct Chain {
     ledger: Name,
     id: u64,
     slot_ms: u64,
-    /// The network's.
-    format: u16,
     /// Whether its queries are to have room for an answer of any length.
     is_read_at_length: bool,
 }
 
 impl Chain {
-    fn of(network: &Network, ledger: Name, format: u16) -> Result<Self, ApiError> {
+    fn of(network: &Network, ledger: Name) -> Result<Self, ApiError> {
         if known_ledger(network, ledger)?.kind != kind::EVM {
             return Err(ApiError::InvalidRequest(format!("{ledger} is not an EVM ledger")));
         }
@@ -44,7 +42,6 @@ impl Chain {
             ledger,
             id: sb_eth::chain_id(network.name, ledger),
             slot_ms: network.slot_ms,
-            format,
             is_read_at_length: false,
         })
     }
@@ -59,7 +56,7 @@ impl Gateway {
         origin: Origin,
         EthCall { ledger, method }: EthCall,
     ) -> Result<(), ApiError> {
-        let chain = Chain::of(&self.config.network, ledger, host.format())?;
+        let chain = Chain::of(&self.config.network, ledger)?;
         let (transaction, wanted) = match method {
             EthMethod::Send(transaction) => (transaction, Wanted::Hash),
             EthMethod::SendForReceipt(transaction) => (transaction, Wanted::Receipt),

@@ -12,7 +12,7 @@ use sb_eth::{
 };
 use sb_group::{Request, Response};
 use sb_host::Host;
-use sb_protocol::{format::since, wire};
+use sb_protocol::wire;
 
 use super::{Chain, done, logs, views};
 use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
@@ -97,9 +97,6 @@ pub(super) fn plan(host: &mut dyn Host, chain: Chain, method: EthMethod) -> Plan
             show!(Answer::BlockHeads(heads) => Ok(EthReply::Hashes(heads.iter().map(|it| it.hash).collect()))),
         ),
         // A gateway that counted alone would tell everything again after each restart.
-        EthMethod::RaiseCursor { .. } if chain.format < since::SHARED_CURSORS => {
-            done(Err(EthError::without_filters("the network has yet to be switched to format 11")))
-        }
         EthMethod::RaiseCursor { filter, at_least } => chain.read(Query::RaiseCursor { filter, at_least }, word),
         EthMethod::AtLength(read) => plan(host, Chain { is_read_at_length: true, ..chain }, *read),
         EthMethod::Send(_) | EthMethod::SendForReceipt(_) => unreachable!("these are no reads"),

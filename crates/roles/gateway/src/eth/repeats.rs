@@ -10,7 +10,7 @@ use alloy_consensus::Transaction;
 use sb_eth::{Answer, MAX_NONCES, Query};
 use sb_group::{Request, Response};
 use sb_host::Host;
-use sb_protocol::{BundleId, Name, Status, format::since};
+use sb_protocol::{BundleId, Name, Status};
 
 use super::{answer_in, request};
 use crate::{CallId, Gateway, gateway::Purpose};
@@ -37,7 +37,7 @@ pub(crate) enum Inquiry {
 impl Gateway {
     /// Learns that the single which `call` waits for is saved.
     pub(crate) fn note_saved(&mut self, call: CallId, id: BundleId) {
-        let send = self.raw_sends.waiting.get(&call).filter(|it| it.chain.format >= since::USED_NONCES);
+        let send = self.raw_sends.waiting.get(&call);
         if let Some(ledger) = send.map(|it| it.chain.ledger) {
             let unasked = &mut self.raw_sends.unasked;
             unasked.by_ledger.entry(ledger).or_default().push((call, id));

@@ -5,8 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use sb_client::{ApiError, Item, Report, api::Reply};
 use sb_group::{CancelOutcome, NoStatus, Request, Response};
 use sb_protocol::{
-    Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, format::since,
-    sabotage::Bug,
+    Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
 };
 
 use super::{Heard, MISFIT, Plan, known_home, reply};
@@ -79,13 +78,9 @@ pub(super) fn cancel(network: &Network, cancellation: Cancellation) -> Result<Pl
     }))
 }
 
-pub(super) fn place_proof(network: &Network, format: u16, id: BundleId) -> Result<Plan, ApiError> {
-    let instead = |why| Err(ApiError::InvalidRequest(format!("{why}: use sb_getReceipt")));
+pub(super) fn place_proof(network: &Network, id: BundleId) -> Result<Plan, ApiError> {
     if id.single_on().is_none() {
-        return instead("this id is not that of a single");
-    }
-    if format < since::PLACE_PROOFS {
-        return instead("the network has yet to be switched to format 11");
+        return Err(ApiError::InvalidRequest("this id is not that of a single: use sb_getReceipt".into()));
     }
     Ok(Plan::ask(known_home(network, &id)?, Request::Place(id), |heard| match heard? {
         Response::Place(proof) => reply(Reply::GetPlaceProof(*proof)),

@@ -10,7 +10,7 @@ use sb_client::{
     },
 };
 use sb_group::{Request, Response};
-use sb_protocol::{BYTES_PER_WEIGHT, Certificate, Name, Network, format::since, wire};
+use sb_protocol::{BYTES_PER_WEIGHT, Certificate, Name, Network, wire};
 
 use super::{Heard, MISFIT, Plan, known_ledger, reply};
 
@@ -116,17 +116,8 @@ pub(super) fn settled_certificate(network: &Network, call: &GetSettledCertificat
     })
 }
 
-pub(super) fn settled_rounds(
-    network: &Network,
-    format: u16,
-    call: &GetSettledRounds,
-) -> Result<Plan, ApiError> {
+pub(super) fn settled_rounds(network: &Network, call: &GetSettledRounds) -> Result<Plan, ApiError> {
     let GetSettledRounds { group, height, ledger } = *call;
-    if format < since::ROUNDS {
-        return Err(ApiError::InvalidRequest(
-            "there are no rounds before format 11: use sb_getSettledCertificate".into(),
-        ));
-    }
     ask_ledger(network, ledger, Request::SettledRounds { height, group }, |heard| {
         let Response::Rounds(rounds) = heard? else { return Err(MISFIT) };
         let bytes = rounds.iter().map(|round| size_of_val(round) + size_of_val(&round.parts[..])).sum();

@@ -110,15 +110,15 @@ pub(crate) fn known_home(network: &Network, id: &BundleId) -> Result<Name, ApiEr
 }
 
 /// The first step for a call that needs nothing of the gateway's own state.
-pub(crate) fn plan(config: &GatewayConfig, format: u16, call: Call) -> Result<Plan, ApiError> {
+pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError> {
     let network = &config.network;
     match call {
         Call::GetStatus(it) => Ok(bundles::status(network, it.id)),
         Call::GetStatuses(it) => Ok(bundles::statuses(network, it.ids)),
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),
-        Call::GetPlaceProof(it) => bundles::place_proof(network, format, it.id),
-        Call::Simulate(it) => simulation::simulate(config, format, it.bundle),
+        Call::GetPlaceProof(it) => bundles::place_proof(network, it.id),
+        Call::Simulate(it) => simulation::simulate(config, it.bundle),
         Call::GetBalance(it) => state::balance(network, &it),
         Call::GetTickets(it) => state::tickets(network, &it),
         Call::GetSeatOwner(it) => state::seat_owner(network, &it),
@@ -137,7 +137,7 @@ pub(crate) fn plan(config: &GatewayConfig, format: u16, call: Call) -> Result<Pl
         Call::GetSummaries(it) => chain::summaries(network, &it),
         Call::GetCertificate(it) => chain::certificate(network, &it),
         Call::GetSettledCertificate(it) => chain::settled_certificate(network, &it),
-        Call::GetSettledRounds(it) => chain::settled_rounds(network, format, &it),
+        Call::GetSettledRounds(it) => chain::settled_rounds(network, &it),
         Call::SendBundle(_)
         | Call::SendAndWait(_)
         | Call::SendBundles(_)

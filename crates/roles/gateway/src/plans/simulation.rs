@@ -33,10 +33,10 @@ struct Ran {
     result: Option<sb_eth::Simulation>,
 }
 
-pub(super) fn simulate(config: &GatewayConfig, format: u16, bundle: Bundle) -> Result<Plan, ApiError> {
+pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, ApiError> {
     bundle.check_form(&config.network)?;
     config.rulebook.check(&config.network, &bundle)?;
-    bundle.check_new(&config.network, format)?;
+    bundle.check_new(&config.network)?;
     let parts: Vec<_> =
         bundle.ledgers().into_iter().map(|ledger| Part::new(config, &bundle, ledger)).collect();
     let questions = parts.iter().map(|part| (part.ledger, part.request(&bundle))).collect();

@@ -51,6 +51,16 @@ fn after_earlier_landing(query: Query) -> Response {
     said(&if matches!(query, Query::Nonce { .. }) { Answer::Word(U256::MAX) } else { Answer::Landed(true) })
 }
 
+/// Says of saved wrappers that none of their nonces is used, and returns all else that `MONEY` has been asked.
+fn asked_beside_nonces(stage: &mut Stage) -> Vec<Asked> {
+    let (nonces, rest): (Vec<_>, _) = stage.all_asked(MONEY).into_iter().partition(|asked| {
+        let Request::Query { question, .. } = &asked.request else { return false };
+        matches!(Query::decode(question), Some(Query::UsedNonces(_)))
+    });
+    nonces.iter().for_each(|asked| stage.respond(asked, said(&Answer::UsedNonces(Vec::new()))));
+    rest
+}
+
 /// One call to a gateway whose ledger `MONEY` is an EVM ledger.
 struct Scene {
     stage: Stage,
@@ -123,10 +133,10 @@ impl Scene {
 }
 
 #[test]
-fn a_send_is_answered_at_the_cut_and_costs_no_read() {
+fn a_send_is_answered_at_the_cut_and_costs_no_read_but_that_of_its_nonce() {
     let mut scene = Scene::after_cut(EthMethod::Send(transaction().into()), APPLIED);
     assert_eq!(scene.answer(), Some(its_hash()));
-    assert!(scene.stage.all_asked(MONEY).is_empty());
+    assert!(asked_beside_nonces(&mut scene.stage).is_empty());
 }
 
 #[test]
@@ -204,13 +214,6 @@ fn a_call_that_came_before_the_cut_gets_no_hash_however_late_it_hears_of_that() 
 }
 
 /// Every call about a filter begins with its cursor.
-#[test]
-fn there_are_no_filters_until_a_leader_can_keep_their_cursors() {
-    let mut scene = Scene::new(EthMethod::RaiseCursor { filter: B256::ZERO, at_least: U256::ONE });
-    assert!(matches!(scene.answer(), Some(Ok(Err(EthError::LeftOut { .. })))));
-    assert!(scene.stage.all_asked(MONEY).is_empty());
-}
-
 /// The stage's random number is always 42.
 #[test]
 fn estimates_vary_upwards_but_not_for_a_plain_payment_nor_beyond_the_callers_limit() {
@@ -269,7 +272,7 @@ fn a_full_queue_turns_back_a_senders_highest_nonces_first() {
     let calls = Vec::from_iter((0..20_000).rev().map(|nonce| send_nonce(&mut stage, nonce)));
     for _ in 0..4 {
         stage.pass(300);
-        stage.all_asked(MONEY).iter().for_each(|save| stage.judge(save, &Ok(PENDING)));
+        asked_beside_nonces(&mut stage).iter().for_each(|save| stage.judge(save, &Ok(PENDING)));
     }
     assert!(stage.reply(calls[2100]).is_none(), "a higher nonce has queued and gone on");
     assert!(stage.reply(calls[19_999]).is_none(), "the only nonce that can land was turned back");
@@ -377,7 +380,7 @@ fn each_repeat_gets_its_hash_though_one_cut_ends_more_than_the_queue_of_reads_ho
             scene.stage.request(0, sb_client::api::Request::Eth(EthCall { ledger: MONEY, method }))
         }));
         scene.stage.pass(100);
-        for save in scene.stage.all_asked(MONEY) {
+        for save in asked_beside_nonces(&mut scene.stage) {
             ids.extend(save.bundles().iter().map(id_of));
             scene.stage.judge(&save, &Ok(PENDING));
         }

@@ -299,6 +299,16 @@ fn void_rounds_give_back_one_blocks_weight_and_no_more() {
 }
 
 #[test]
+fn a_logged_single_from_before_a_stricter_rule_is_replayed() {
+    let rules =
+        sb_execution::Rulebook::standard().of_kind(sb_protocol::action::kind::TICKETING).unwrap().clone();
+    let file = Configuration::from(Arc::new(network())).with_format(10);
+    let mut replica = Replica::found_with(file, TICKETS, sb_ledger::BuiltIn::kind(rules));
+    let old = Arc::new(crate::formats::event_for_no_money(&mut Net::start(), "old"));
+    assert!(matches!(replica.cut(1, &old)[..], [Status::Applied { .. }]));
+}
+
+#[test]
 fn the_built_in_engine_lets_a_reservation_lapse_at_the_cut_and_keeps_that_time_in_its_checkpoints() {
     use sb_execution::kinds::{Seat, Standing, Ticketing};
     use sb_protocol::{Bundle, Salt, Step, action};

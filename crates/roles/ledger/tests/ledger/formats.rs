@@ -1,11 +1,13 @@
 //! What a switch of formats may change, and what it must leave as it was.
 
+use std::sync::Arc;
+
 use sb_execution::Rulebook;
-use sb_protocol::{CheckedBundle, Name, Refusal, Status, Step, action};
+use sb_protocol::{CheckedBundle, Departure, Name, Refusal, Status, Step, action, format::Format};
 
 use crate::{cast::*, net::Net};
 
-fn event_for_no_money(net: &mut Net, name: &str) -> CheckedBundle {
+pub(crate) fn event_for_no_money(net: &mut Net, name: &str) -> CheckedBundle {
     let step = Step {
         asset: Name::new(name),
         amount: 5,
@@ -30,15 +32,16 @@ fn a_seller_cannot_accept_an_empty_name() {
 }
 
 #[test]
-fn a_single_from_before_a_stricter_rule_is_replayed_and_is_not_refused_when_it_is_sent_again() {
-    let mut net = Net::start_in(10, network(), &Rulebook::standard());
-    let old = event_for_no_money(&mut net, "old");
+fn a_single_from_before_a_stricter_rule_is_not_refused_when_it_is_sent_again() {
+    let mut net = Net::start();
+    let [old, new] = [1, 2].map(|amount| net.sign(&ALICE, pay(&ALICE, amount)));
     assert!(net.save(&old).is_ok());
     net.next_block();
     let applied = net.status(&old);
     assert!(matches!(applied, Status::Applied { .. }), "{applied:?}");
 
-    net.restart_in(TICKETS, 11);
-    let new = event_for_no_money(&mut net, "new");
-    assert_eq!((net.save(&old), net.save(&new)), (Ok(applied), refusal()));
+    Arc::make_mut(&mut net.network).departures.0.insert(CASH, Departure::Closed);
+    net.restart_in(CASH, Format::newest().number);
+    let refusal = Refusal::LedgerClosed { step: 1, ledger: CASH };
+    assert_eq!((net.save(&old), net.save(&new)), (Ok(applied), Err(refusal)));
 }

@@ -218,7 +218,7 @@ fn start(
     disk: &Arc<MemoryDisk>,
     host: &mut MemoryHost,
 ) -> Ledger {
-    let file = Configuration::from(network.clone());
+    let file = Configuration::with_archives(network.clone(), Default::default());
     let config = LedgerConfig {
         replica: replica.clone(),
         file: file.with_format(host.format).with_round_ms(round_ms),

@@ -7,7 +7,7 @@ use sb_gateway::{CallId, GatewayStatus, Origin};
 use sb_group::Configuration;
 use sb_host::{MemoryDisk, Point};
 use sb_ledger::{Order, StandardPolicy};
-use sb_protocol::{ArchiveSets, HistorySettings, Name, Network, NodeId, format::since};
+use sb_protocol::{ArchiveSets, HistorySettings, Name, Network, NodeId};
 use sb_replica::{Operation, Standing};
 
 use super::{Conditions, Input, News, Node, Role, World, node::Running, role};
@@ -220,7 +220,7 @@ impl World {
 
     /// Whether bundles are decided in rounds, by the newest revision.
     pub(crate) fn has_rounds(&self) -> bool {
-        self.round_ms > 0 && self.network.builders.len() == 1 && self.format >= since::ROUNDS
+        self.round_ms > 0 && self.network.builders.len() == 1
     }
 
     /// The newest revision, in which only builders see a builder group that is announced.
@@ -233,8 +233,7 @@ impl World {
         if let Some(keep_bytes) = self.keep_bytes {
             file = file.with_history(HistorySettings { keep_bytes, ..HistorySettings::at("in memory") });
         }
-        let round_ms = if self.format >= since::ROUNDS { self.round_ms } else { 0 };
-        file.with_format(self.format).with_round_ms(round_ms)
+        file.with_format(self.format).with_round_ms(self.round_ms)
     }
 
     /// Gives a node the newest revision.

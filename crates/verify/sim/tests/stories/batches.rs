@@ -99,8 +99,7 @@ impl Market {
 }
 
 fn start(seed: u64, network: Network) -> Story {
-    let mut story =
-        Story::start_unswitched_with_batches(seed, network, genesis(2 * FIRST_BUYER, BALANCE), CLOSE_MS);
+    let mut story = Story::start_with_batches(seed, network, genesis(2 * FIRST_BUYER, BALANCE), CLOSE_MS);
     story.wait_until_slot_age(500);
     story
 }
@@ -273,7 +272,7 @@ fn one_of_two_rivals_lands_at_once_though_their_batches_arrive_in_opposite_order
 fn ledgers_that_take_two_groups_in_opposite_orders_land_all_that_fits_and_one_of_two_rivals() {
     let mut network = Story::network(&THREE_LEDGERS);
     network.builders.push(Story::builder(1, 0));
-    let mut story = Story::start_unswitched_with_batches(0, network.clone(), genesis(3, BALANCE), CLOSE_MS);
+    let mut story = Story::start_with_batches(0, network.clone(), genesis(3, BALANCE), CLOSE_MS);
     let mut auditor = Auditor::default();
     let head = |story: &mut Story, ledger| {
         let height = story.ask(0, GetHead { ledger }).unwrap().height;

@@ -121,8 +121,7 @@ fn a_sale_sells_each_seat_once_and_none_unpaid_though_every_ledger_vetoes_a_tent
 
 #[test]
 fn a_log_can_be_expected_once_the_network_is_switched_and_then_only_who_gets_a_ticket_pays() {
-    let (mut story, mut auditor) =
-        (Story::start_unswitched(0, network(), genesis(40, 100)), sb_sim::Auditor::default());
+    let (mut story, mut auditor) = (Story::start(0, network(), genesis(40, 100)), sb_sim::Auditor::default());
     let purchase = |story: &mut Story, user: u64, owner: u64, token: Option<u8>| {
         let mint = [
             <Tickets::Transfer as alloy_sol_types::SolEvent>::SIGNATURE_HASH,
@@ -135,9 +134,6 @@ fn a_log_can_be_expected_once_the_network_is_switched_and_then_only_who_gets_a_t
         steps.push(Step::expect_log(TICKETS, address(user), from_eth(tickets_address(GIG)), &words));
         story.sign(&Story::user(user), 300, steps)
     };
-    let early = purchase(&mut story, 0, 0, None);
-    assert_eq!(story.send(&early), Err(sb_protocol::Refusal::NotSwitched { step: 3, format: 11 }.into()));
-    story.switch_format();
     story.wait_ms(3000);
 
     let mut send = |story: &mut Story, user, owner, token| {

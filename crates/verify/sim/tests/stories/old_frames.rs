@@ -17,15 +17,13 @@ fn unhashed(story: &Story, id: NodeId) -> usize {
 }
 
 #[test]
-fn old_frames_get_hashes_after_the_switch_and_only_on_a_majoritys_word() {
+fn old_frames_get_hashes_only_on_a_majoritys_word() {
     let network = Story::network(&CASH_AND_TICKETS);
-    let mut story = Story::start_unswitched_with_tiny_files(0, network, genesis(200, 10_000));
+    let mut story = Story::found_with_tiny_files(0, network, genesis(200, 10_000));
+    story.lose(|_, _, _, it| matches!(it, Some(Message::History(HistoryMessage::HashesConfirmed(_)))));
     story.wait_ms(20_000);
     let before = unhashed(&story, story.members(CASH)[0]);
     assert!(before > 2, "the genesis is written before the archives are named");
-
-    story.lose(|_, _, _, it| matches!(it, Some(Message::History(HistoryMessage::HashesConfirmed(_)))));
-    story.switch_format();
     story.wait_ms(20_000);
     assert_eq!(unhashed(&story, story.members(CASH)[0]), before);
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
-use sb_protocol::{Address, Genesis, GroupKey, LedgerInfo, Name, action::kind, format::since};
+use sb_protocol::{Address, Genesis, GroupKey, LedgerInfo, Name, action::kind};
 use serde::Deserialize;
 
 use super::{Estate, Ownership, ROOT_KEY};
@@ -87,11 +87,7 @@ impl Ownership {
             file.check_seal().is_ok(),
             "the seal of the network file does not fit: ask the operator for it again"
         );
-        ensure!(
-            file.format_number() >= since::OWNERS,
-            "the operator must first switch the network to format {}",
-            since::OWNERS
-        );
+        file.check_runnable()?;
         ensure!(file.role(name).is_none(), "`name`: the network has a group {name} already");
         ensure!(
             description.genesis.is_none() || description.kind == kind::EVM,

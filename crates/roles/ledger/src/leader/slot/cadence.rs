@@ -1,7 +1,5 @@
 //! When to cut: once a slot, whatever the time does. Deadlines are uptimes, so that no step of the time moves them.
 
-use sb_protocol::format::since;
-
 use crate::{LedgerCommand, leader::Context};
 
 /// The promise to singles.
@@ -112,8 +110,7 @@ impl Cadence {
         let slack_ms = SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms;
         let in_time_from_ms = (cx.start_ms(slot + 1) + slack_ms).saturating_sub(SINGLE_WITHIN_MS);
         let max_singles = cx.settings.policy.block_size().singles;
-        let runs_early = cx.format() >= since::EARLY_SINGLES
-            && cx.round_ms() > 0
+        let runs_early = cx.round_ms() > 0
             && cx.core().engine().has_early_singles()
             && cx.settings.policy.runs_singles_early();
         let max_early = if runs_early { max_singles } else { 0 };
