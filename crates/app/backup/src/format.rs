@@ -17,15 +17,17 @@ const VERSIONS: [[u8; 2]; 2] = [VERSION.to_le_bytes(), sb_replica::FORMAT_VERSIO
 
 pub(crate) const MANIFESTS: &str = "manifests";
 pub(crate) const OBJECTS: &str = "objects";
+pub(crate) const CLAIMS: &str = "claims";
+pub(crate) const GIVEN_UP: &str = "given-up";
 
 pub(crate) fn checksum(contents: &[u8]) -> Hash {
     Hasher::new("backup").bytes(contents).finish()
 }
 
-/// Names a manifest. Two backups that are taken at once may have the same number.
+/// Names a manifest. Two backups of one network that are taken at once may have the same number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ManifestId {
-    /// One more than the highest that its location had.
+    /// Higher than any that its location had.
     pub(crate) number: u64,
     /// The number of the first backup of its series. A series is of one network, and each backup's logs extend the last one's.
     pub(crate) series: u64,
@@ -45,7 +47,11 @@ impl ManifestId {
     }
 
     pub(crate) fn path(self) -> String {
-        format!("{MANIFESTS}/{:010}-{}-{}", self.number, self.series, self.checksum)
+        format!("{MANIFESTS}/{}", self.name())
+    }
+
+    pub(crate) fn name(self) -> String {
+        format!("{:010}-{}-{}", self.number, self.series, self.checksum)
     }
 
     pub(crate) fn parse(name: &str) -> Option<Self> {
@@ -53,6 +59,49 @@ impl ManifestId {
         let (series, checksum) = rest.split_once('-')?;
         let [number, series] = [number, series].map(|digits| digits.parse::<u32>().ok());
         Some(Self { number: number?.into(), series: series?.into(), checksum: checksum.parse().ok()? })
+    }
+}
+
+/// Names a [claim](crate::claim) to a number.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ClaimId {
+    pub(crate) number: u64,
+    /// That of the network.
+    pub(crate) authority: Hash,
+    /// Tells apart the commands of one network.
+    pub(crate) nonce: u64,
+}
+
+impl ClaimId {
+    pub(crate) fn path(self) -> String {
+        format!("{CLAIMS}/{:010}-{}-{}", self.number, self.authority, self.nonce)
+    }
+
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        let (number, rest) = name.split_once('-')?;
+        let (authority, nonce) = rest.split_once('-')?;
+        let number = number.parse::<u32>().ok()?.into();
+        Some(Self { number, authority: authority.parse().ok()?, nonce: nonce.parse().ok()? })
+    }
+}
+
+/// Names the note that a restore has given up a network.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct GivenUp {
+    /// The number of the backup that it took.
+    pub(crate) restored: u64,
+    /// That of the network.
+    pub(crate) authority: Hash,
+}
+
+impl GivenUp {
+    pub(crate) fn path(self) -> String {
+        format!("{GIVEN_UP}/{:010}-{}", self.restored, self.authority)
+    }
+
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        let (restored, authority) = name.split_once('-')?;
+        Some(Self { restored: restored.parse().ok()?, authority: authority.parse().ok()? })
     }
 }
 

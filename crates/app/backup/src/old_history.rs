@@ -12,6 +12,7 @@ use sb_protocol::Hash;
 use sb_store::Catalog;
 
 use crate::BackupOptions;
+use crate::claim::Claim;
 use crate::format::ManifestId;
 use crate::repository::Repository;
 use crate::stored::Stored;
@@ -110,13 +111,17 @@ impl<'a> OldHistory<'a> {
 
     /// Removes the objects that a retention has pruned, once no backup here needs them. The `newest` has `needed` some.
     /// It leaves a place alone that is or was a history store, which other networks may share.
-    pub(crate) fn prune(&self, newest: ManifestId, needed: &[HistoryObject]) -> Result<()> {
+    pub(crate) fn prune(&self, claim: &Claim, newest: ManifestId, needed: &[HistoryObject]) -> Result<()> {
         if self.stores(&Setup::read(self.operator)?)?.include(&self.own, &newest.path()) {
             return Ok(());
         }
         let mut spare = self.repository.old_history()?;
         needed.iter().for_each(|it| _ = spare.remove(&it.hash));
         if spare.is_empty() || spare.contains(&sb_history::mark_of_a_store()?) {
+            return Ok(());
+        }
+        // Another network's backup that is under way may need any.
+        if !claim.sweep()?.is_empty() {
             return Ok(());
         }
         let mut pruned = BTreeSet::new();

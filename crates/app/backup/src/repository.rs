@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use futures_util::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use rayon::prelude::*;
@@ -13,9 +14,12 @@ use sb_protocol::Hash;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
+use crate::claim::Claim;
 use crate::folder::remove_drafts;
-use crate::format::{MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, Place, checksum};
-use crate::series::outdated;
+use crate::format::{
+    CLAIMS, ClaimId, GIVEN_UP, GivenUp, MANIFESTS, Manifest, ManifestId, OBJECTS, Object, ObjectId, Place,
+    checksum,
+};
 use crate::{Credentials, Location};
 
 const FOLLOWS: &str = "follows";
@@ -53,7 +57,21 @@ impl Repository {
 
     /// With their lengths.
     pub(crate) fn objects(&self) -> Result<BTreeMap<ObjectId, u64>> {
-        self.list(OBJECTS, ObjectId::parse)
+        Ok(self.list(OBJECTS, ObjectId::parse)?.into_iter().map(|(id, it)| (id, it.size)).collect())
+    }
+
+    /// With the times at which they were written.
+    pub(crate) fn claims(&self) -> Result<BTreeMap<ClaimId, DateTime<Utc>>> {
+        Ok(self.list(CLAIMS, ClaimId::parse)?.into_iter().map(|(id, it)| (id, it.last_modified)).collect())
+    }
+
+    pub(crate) fn given_up(&self) -> Result<Vec<GivenUp>> {
+        Ok(self.list(GIVEN_UP, GivenUp::parse)?.into_keys().collect())
+    }
+
+    /// Writes a file whose name says all.
+    pub(crate) fn note(&self, path: String) -> Result<()> {
+        self.put(path, b"").map(drop)
     }
 
     /// The hashes of the objects of old history that a backup has found bad, and could not mend.
@@ -72,7 +90,7 @@ impl Repository {
     }
 
     pub(crate) fn note_followed(&self, later: u64, Place { number, series }: Place) -> Result<()> {
-        self.put(format!("{FOLLOWS}/{later}-{number}-{series}"), b"").map(drop)
+        self.note(format!("{FOLLOWS}/{later}-{number}-{series}"))
     }
 
     /// The hashes of all its objects of old history.
@@ -83,7 +101,7 @@ impl Repository {
 
     pub(crate) fn note_as_lacking(&self, hash: &[u8; 32], is_lacking: bool) -> Result<()> {
         let path = format!("{LACKING}/{}", const_hex::encode(hash));
-        if is_lacking { self.put(path, b"").map(drop) } else { self.remove(path) }
+        if is_lacking { self.note(path) } else { self.remove(path) }
     }
 
     pub(crate) fn read(&self, object: Object) -> Result<Bytes> {
@@ -109,22 +127,17 @@ impl Repository {
         self.put(id.path(), &contents).map(|_| id)
     }
 
-    /// Removes all backups of this `series` but the newest `keep` and the `spared`, and then the objects that no
-    /// backup needs.
+    /// Once the backup of `claim` is complete, removes the `outdated` ones, and then the objects that no backup needs.
     ///
-    /// It takes no lock. A backup that is under way has the newest number or the next, and builds on the last of a series.
-    /// So `keep` is at least 2, and no object goes whose number is the newest or later.
-    pub(crate) fn prune(&self, series: u64, keep: u64, spared: &[ManifestId]) -> Result<()> {
-        assert!(keep >= 2, "a backup that is under way may build on the last but one");
-        let manifests = self.manifests()?;
-        let Some(newest) = manifests.last().map(|id| id.number) else { return Ok(()) };
-        let outdated = outdated(&manifests, series, keep);
-        let mut unneeded = BTreeSet::from_iter(self.objects()?.into_keys().filter(|id| id.number < newest));
+    /// It takes no lock. What a backup that is under way has written stays: another network's has a claim, and this
+    /// network's has this number or a later one, or else is overtaken. One whose base is removed begins again.
+    pub(crate) fn prune(&self, claim: &Claim, outdated: &[ManifestId]) -> Result<()> {
+        outdated.iter().try_for_each(|id| self.remove(id.path()))?;
+        // A backup writes its claim, its objects and its manifest, and removes the claim. So the order of these counts.
+        let (objects, claimed, manifests) = (self.objects()?, claim.sweep()?, self.manifests()?);
+        let is_settled = |number| number < claim.id.number && !claimed.contains(&number);
+        let mut unneeded = BTreeSet::from_iter(objects.into_keys().filter(|id| is_settled(id.number)));
         for id in manifests {
-            if outdated.contains(&id) && !spared.contains(&id) {
-                self.remove(id.path())?;
-                continue;
-            }
             match self.read_manifest(id) {
                 Ok(manifest) => manifest.objects().for_each(|object| _ = unneeded.remove(&object.id)),
                 Err(error) => match error.downcast()? {
@@ -139,7 +152,7 @@ impl Repository {
         let number = |name: &str| {
             ObjectId::parse(name).map(|id| id.number).or(ManifestId::parse(name).map(|id| id.number))
         };
-        remove_drafts(&self.location, |name| number(name).is_some_and(|number| number < newest));
+        remove_drafts(&self.location, |name| number(name).is_some_and(is_settled));
         Ok(())
     }
 
@@ -153,7 +166,7 @@ impl Repository {
     }
 
     /// Whatever has another kind of name is not ours, and is left alone.
-    fn list<T: Ord>(&self, folder: &str, parse: fn(&str) -> Option<T>) -> Result<BTreeMap<T, u64>> {
+    fn list<T: Ord>(&self, folder: &str, parse: fn(&str) -> Option<T>) -> Result<BTreeMap<T, ObjectMeta>> {
         let listed = self.runtime.block_on(async {
             let (mut listing, mut listed) = (self.store.list(Some(&folder.into())), Vec::new());
             while let Some(object) = timeout(LIST_PATIENCE, listing.try_next()).await?.map_err(briefly)? {
@@ -163,7 +176,7 @@ impl Repository {
         });
         let listed = listed.with_context(|| format!("cannot list {}", self.location))?;
         let id = |object: &ObjectMeta| parse(object.location.as_ref().split_once('/')?.1);
-        Ok(listed.iter().filter_map(|object| Some((id(object)?, object.size))).collect())
+        Ok(listed.into_iter().filter_map(|object| Some((id(&object)?, object))).collect())
     }
 
     fn get(&self, path: String, expected: Hash) -> Result<Bytes> {
@@ -197,6 +210,7 @@ impl Repository {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::series::outdated;
     use crate::workers::Workers;
 
     #[test]
@@ -207,8 +221,11 @@ mod tests {
             Repository::open(&location, Credentials::Environment, workers.runtime.handle()).unwrap();
         let write = |number| repository.write(ObjectId { number, checksum: checksum(b"") }, b"").unwrap();
         let objects = Vec::from_iter((0..=7).map(write));
+        let claim = |network| Claim::take(&repository, Hash([network; 32])).unwrap().0;
+        let mut claims = Vec::new();
         // Each row is a backup's number, its series, and the object that it needs.
         for [number, series, needed] in [[1, 1, 0], [2, 1, 1], [3, 3, 3], [4, 3, 4], [5, 3, 3], [6, 3, 3]] {
+            claims.extend((number == 6).then(|| claim(1)));
             let (first_builder, groups) = Default::default();
             let manifest = Manifest { first_builder, setup: objects[needed as usize], groups };
             repository.write_manifest(number, series, &manifest).unwrap();
@@ -217,14 +234,16 @@ mod tests {
         let others = others.map(|name| folder.path().join(name));
         others.iter().for_each(|path| std::fs::write(path, "").unwrap());
 
-        repository.prune(3, 2, &[]).unwrap();
+        let prune =
+            || repository.prune(&claims[0], &outdated(&repository.manifests().unwrap(), 3, 2)).unwrap();
+        prune();
 
         assert_eq!(Vec::from_iter(repository.manifests().unwrap().iter().map(|id| id.number)), [1, 2, 5, 6]);
         assert_eq!(Vec::from_iter(repository.objects().unwrap().keys().map(|id| id.number)), [0, 1, 3, 6, 7]);
         assert_eq!(others.map(|path| path.exists()), [false, true, true]);
 
         std::fs::write(folder.path().join(repository.manifests().unwrap()[1].path()), "misread").unwrap();
-        repository.prune(3, 2, &[]).unwrap();
+        prune();
         assert!(repository.read(objects[1]).is_ok(), "a manifest that cannot be read keeps its objects");
     }
 }

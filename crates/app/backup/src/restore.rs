@@ -17,7 +17,7 @@ use crate::repository::Repository;
 use crate::stopped::ArchiveFolder;
 use crate::stored::{FrameSink, Stored};
 use crate::workers::Workers;
-use crate::{Credentials, Location, OutFolder, OwnersShare, Summary, needed};
+use crate::{Choice, Credentials, Location, OutFolder, OwnersShare, Summary, choice, needed};
 
 /// So many ranges of an archive's frames are written with one fsync.
 const RANGES_PER_WRITE: usize = 8;
@@ -43,11 +43,11 @@ enum Origin {
 }
 
 impl Restorable {
-    /// The backup with this `number` at `location`, or the newest.
-    pub fn from_backup(location: &Location, number: Option<u64>, credentials: Credentials) -> Result<Self> {
+    /// A backup at `location`.
+    pub fn from_backup(location: &Location, choice: &Choice, credentials: Credentials) -> Result<Self> {
         let workers = Workers::start()?;
         let repository = Repository::open(location, credentials, workers.runtime.handle())?;
-        let (stored, setup, cut) = workers.pool.install(|| Stored::open(repository, number))?;
+        let (stored, setup, cut) = workers.pool.install(|| choice.open(repository))?;
         let history = Copies(vec![History::new(location.clone(), credentials)]);
         Ok(Self { setup, cut, origin: Origin::Backup(stored), history, credentials, workers })
     }
@@ -129,7 +129,18 @@ impl Restorable {
         let note = format!("The network {} was restored here.\n{moves}{}\n", network.name, self.summary());
         let is_new = out.fill(&note, |draft| {
             self.write(draft, addresses)?;
-            self.restore_history(draft, may_lack_history)
+            self.restore_history(draft, may_lack_history)?;
+            // A place that can only be read must not hold up the restore.
+            if let Origin::Backup(stored) = &self.origin
+                && let Err(error) = choice::note_restore(&stored.repository, stored.id.number)
+            {
+                tracing::warn!(
+                    "{error:#}. So nothing there shows this restore: until the restored network has a backup there, \
+                     give any other restore --number {}",
+                    stored.id.number
+                );
+            }
+            Ok(())
         })?;
         ensure!(
             is_new || Setup::is_laid_out(&out.path),

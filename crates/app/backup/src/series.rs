@@ -1,8 +1,10 @@
 //! Keeping apart the backups of networks that have one past.
 //!
 //! Each restore makes a network with an authority of its own, and nothing says which of them is the live one: a
-//! rehearsal and a forgotten timer look like a recovery. So each network has its own series of backups, and prunes no
-//! other. A restore takes the newest backup unasked only if no other network's holds something that it lacks.
+//! rehearsal and a forgotten timer look like a recovery. So each network has its own series of backups, and neither
+//! builds on another nor prunes it.
+//!
+//! A restore takes the newest backup unasked only if no other network's holds something that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +22,7 @@ pub(crate) struct Listed {
     pub(crate) id: ManifestId,
     pub(crate) manifest: Manifest,
     /// `None` if its copy of the operator's folder is damaged.
-    authority: Option<Hash>,
+    pub(crate) authority: Option<Hash>,
 }
 
 impl Listed {
@@ -43,6 +45,17 @@ impl Listed {
     pub(crate) fn is_foreign(&self, authority: Hash) -> bool {
         self.authority.is_some_and(|own| own != authority)
     }
+}
+
+/// All the intact backups, oldest first.
+pub(crate) fn all(repository: &Repository) -> Result<Vec<Listed>> {
+    Listed::read_all(repository, &repository.manifests()?)
+}
+
+/// Those of `ids` that are not known, by the `listed`, to be of a network with another `authority`.
+pub(crate) fn own(ids: &[ManifestId], listed: &[Listed], authority: Hash) -> Vec<ManifestId> {
+    let is_foreign = |id| listed.iter().any(|it| it.id == id && it.is_foreign(authority));
+    ids.iter().copied().filter(|&id| !is_foreign(id)).collect()
 }
 
 /// `None` if it is damaged.

@@ -15,7 +15,6 @@ use sb_store::{Catalog, FrameRange, Manifest as Checkpointed};
 use crate::format::{GroupBackup, Manifest, ManifestId, Piece};
 use crate::needed;
 use crate::repository::{Damage, Repository};
-use crate::series::{self, numbers};
 
 pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
 
@@ -23,7 +22,7 @@ pub(crate) type Frames = Vec<(FrameRange, Bytes)>;
 pub(crate) type FrameSink<'a> = dyn Fn(Name, &Frames) -> Result<()> + Sync + 'a;
 
 pub(crate) struct Stored {
-    repository: Arc<Repository>,
+    pub(crate) repository: Arc<Repository>,
     manifest: Manifest,
     pub(crate) id: ManifestId,
     /// What is said if it turns out to be damaged.
@@ -31,50 +30,6 @@ pub(crate) struct Stored {
 }
 
 impl Stored {
-    /// Reads all of the backup with this `number`, or of the newest, but for its frames.
-    /// Backups that overlapped can share a number, which then means the one with the latest cut. The newest is
-    /// refused if it has [rivals](series::rivals).
-    pub(crate) fn open(repository: Repository, number: Option<u64>) -> Result<(Self, Setup, Cut)> {
-        let repository = Arc::new(repository);
-        let (manifests, location) = (repository.manifests()?, &repository.location);
-        ensure!(!manifests.is_empty(), "{location} holds no complete backup: none has a manifest");
-        let place = manifests.iter().rposition(|id| number.is_none_or(|number| id.number == number));
-        let place =
-            place.with_context(|| format!("{location} holds only the backups {}", numbers(&manifests)))?;
-        let id = manifests[place];
-        let mut refusal = format!("backup {} in {location} cannot be restored", id.number);
-        if let Some(earlier) = manifests.iter().rfind(|earlier| earlier.number < id.number) {
-            refusal += &format!(" (`--number {}` tries the one before)", earlier.number);
-        }
-        let (mut intact, mut failures) = (Vec::new(), Vec::new());
-        for twin in manifests.iter().filter(|twin| twin.number == id.number) {
-            match Self::read(&repository, *twin, refusal.clone()) {
-                Ok(backup) => intact.push(backup),
-                Err(error) if error.is::<Damage>() => failures.push(error),
-                Err(error) => return Err(error.context(refusal)),
-            }
-        }
-        let reach = |cut: &Cut| (cut.time_ms(), cut.groups.values().map(|kept| kept.index).sum::<u64>());
-        let latest = intact.into_iter().max_by_key(|(.., cut)| reach(cut));
-        let latest = latest.ok_or_else(|| failures.remove(0).context(refusal))?;
-        failures
-            .iter()
-            .for_each(|error| tracing::warn!("another backup {} is passed over: {error:#}", id.number));
-        let (stored, setup, cut) = &latest;
-        if number.is_none() {
-            let rivals = series::rivals(&repository, stored.id, setup.authority()?, cut)?;
-            ensure!(
-                rivals.is_empty(),
-                "{location} holds backups of networks that have gone separate ways since a restore. The newest is {}, \
-                 which lacks some of what these hold: {}. Choose with --number: without --accept-data-loss, that \
-                 only shows the backup's cut",
-                id.number,
-                numbers(&rivals)
-            );
-        }
-        Ok(latest)
-    }
-
     /// Reads all of one backup but for its frames.
     pub(crate) fn read(
         repository: &Arc<Repository>,

@@ -12,8 +12,9 @@ use sb_node::deploy::Setup;
 use sb_protocol::{Hash, Name, NodeId, wire};
 use tokio::runtime::Handle;
 
+use crate::claim::Claim;
 use crate::copy::{Copied, Copy};
-use crate::format::{GroupBackup, Manifest, ManifestId};
+use crate::format::{ClaimId, GroupBackup, Manifest, ManifestId};
 use crate::live::LiveArchive;
 use crate::old_history::{Brought, OldHistory};
 use crate::repository::Repository;
@@ -94,13 +95,12 @@ pub fn take_from<S: Source>(
     let repository = Arc::new(Repository::open(location, options.credentials, runtime.handle())?);
     pool.install(|| {
         for round in 0..MAX_TRIES {
-            let manifests = repository.manifests()?;
-            let listed = Listed::read_all(&repository, &manifests)?;
-            let base = listed.iter().rfind(|it| !it.is_foreign(authority)).or(listed.last()).cloned();
-            let is_ours =
-                base.as_ref().is_none_or(|it| it.manifest.first_builder == file.network.builders[0].id());
+            let (claim, manifests) = Claim::take(&repository, authority)?;
+            let (number, listed) = (claim.id.number, Listed::read_all(&repository, &manifests)?);
+            let base = listed.iter().rfind(|it| !it.is_foreign(authority)).cloned();
+            let last = base.as_ref().or(listed.last());
+            let is_ours = last.is_none_or(|it| it.manifest.first_builder == file.network.builders[0].id());
             ensure!(is_ours, "{location} holds the backups of another network");
-            let number = manifests.last().map_or(1, |last| last.number + 1);
             // The first round settles all damage. Reading everything again would only get it overtaken again.
             let options = BackupOptions { verify: options.verify && round == 0, ..options };
             let history = OldHistory::new(operator, &repository, options);
@@ -111,8 +111,7 @@ pub fn take_from<S: Source>(
                 history: &history,
                 keep: options.keep,
                 writer,
-                number,
-                authority,
+                claim,
                 base,
                 listed,
                 earlier: manifests,
@@ -129,9 +128,8 @@ struct Backup<'a> {
     operator: &'a OperatorFolder,
     repository: &'a Repository,
     writer: Writer<'a>,
-    number: u64,
-    authority: Hash,
-    /// The backup that it builds on: its own network's newest, or else any's.
+    claim: Claim<'a>,
+    /// The backup that it builds on: its own network's newest.
     base: Option<Listed>,
     history: &'a OldHistory<'a>,
     keep: u64,
@@ -155,7 +153,7 @@ impl Backup<'_> {
     /// Takes it and removes what it outdates, or returns `None` if another backup has overtaken it. One that lacks old
     /// history is kept for its state, but is an error.
     fn take<S: Source>(mut self, connect: impl Fn(NodeId) -> S) -> Result<Option<Taken>> {
-        let mut tries = 0;
+        let (mut tries, built_on) = (0, self.base.as_ref().map(|it| it.id));
         let Written { setup, groups, summary, old_history, series } = loop {
             tries += 1;
             match self.write_objects(&connect) {
@@ -168,11 +166,12 @@ impl Backup<'_> {
                 Err(error) => return Err(error),
             }
         };
-        let Self { repository, number, .. } = self;
+        let (repository, ClaimId { number, authority, .. }) = (self.repository, self.claim.id);
         let (series, followed) = series.map_or_else(|followed| (number, followed), |it| (it, Vec::new()));
-        let with_this =
-            [&self.earlier[..], &[ManifestId { number, series, checksum: Hash::default() }]].concat();
-        let brought = self.history.bring(&old_history, &series::outdated(&with_this, series, self.keep));
+        let own = series::own(&self.earlier, &self.listed, authority);
+        let with_this = [&own[..], &[ManifestId { number, series, checksum: Hash::default() }]].concat();
+        let mut outdated = series::outdated(&with_this, series, self.keep);
+        let brought = self.history.bring(&old_history, &outdated);
         // A restore excuses only what this very backup has found to be lost.
         let setup =
             setup.with_lost_history(brought.as_ref().map(|it| it.lost.clone()).unwrap_or_default())?;
@@ -181,17 +180,19 @@ impl Backup<'_> {
         let id = repository.write_manifest(number, series, &manifest)?;
         followed.iter().try_for_each(|earlier| repository.note_followed(series, earlier.place()))?;
         self.writer.settle_damage()?;
-        let is_overtaken = self.is_overtaken(id, &manifest)?;
+        let is_overtaken = self.is_overtaken(id, &manifest, built_on)?;
         let Brought { written_bytes, lost, spared } =
             brought.with_context(|| format!("backup {number} is incomplete, so all older ones stay"))?;
         if is_overtaken {
             return Ok(None);
         }
-        let pruned =
-            repository.prune(series, self.keep, &spared).and_then(|()| self.history.prune(id, &old_history));
+        outdated.retain(|id| !spared.contains(id));
+        let pruned = repository.prune(&self.claim, &outdated);
+        let pruned = pruned.and_then(|()| self.history.prune(&self.claim, id, &old_history));
         pruned.with_context(|| format!("backup {number} is complete, but older ones stay"))?;
         let bytes =
             BTreeMap::from_iter(manifest.objects().map(|object| (object.id, object.bytes))).values().sum();
+        let others = self.earlier.iter().filter(|id| id.series != series || !own.contains(id));
         Ok(Some(Taken {
             number,
             summary,
@@ -200,25 +201,39 @@ impl Backup<'_> {
             old_objects: old_history.len(),
             lost_objects: lost.len(),
             spared: spared.iter().map(|id| id.number).collect(),
-            other_series: self.earlier.iter().filter(|id| id.series != series).map(|id| id.number).collect(),
+            other_series: others.map(|id| id.number).collect(),
         }))
     }
 
-    /// Whether there is now a backup with a higher number, which may have removed the objects of this one, or one with
-    /// a lower number that holds more, which this one would hide.
-    fn is_overtaken(&self, id: ManifestId, manifest: &Manifest) -> Result<bool> {
+    /// Whether its objects may have been pruned, in which case its manifest is removed. Or whether its network now has
+    /// a backup with a lower number that holds more, which this one would hide.
+    fn is_overtaken(
+        &self,
+        id: ManifestId,
+        manifest: &Manifest,
+        built_on: Option<ManifestId>,
+    ) -> Result<bool> {
         let (repository, manifests) = (self.repository, self.repository.manifests()?);
-        if manifests.last().is_some_and(|newest| newest.number > id.number) {
-            let listed = repository.objects()?;
-            if manifest.objects().any(|object| !listed.contains_key(&object.id)) {
-                repository.remove(id.path())?;
-            }
-            return Ok(true);
+        let mut late = manifests.clone();
+        late.retain(|other| other.number != id.number && !self.earlier.contains(other));
+        let listed = Listed::read_all(repository, &late)?;
+        let own = series::own(&late, &listed, self.claim.id.authority);
+        // Release 0.4.0 prunes without regard to claims.
+        let lacks_objects = || {
+            let objects = repository.objects()?;
+            anyhow::Ok(manifest.objects().any(|object| !objects.contains_key(&object.id)))
+        };
+        if own.iter().any(|other| other.number > id.number)
+            || built_on.is_some_and(|base| !manifests.contains(&base))
+            || !self.claim.stands()?
+            || !late.is_empty() && lacks_objects()?
+        {
+            return repository.remove(id.path()).map(|()| true);
         }
-        let mut late =
-            manifests.iter().filter(|other| other.number < id.number && !self.earlier.contains(other));
-        Ok(late
-            .any(|&other| repository.read_manifest(other).map_or(true, |other| manifest.is_behind(&other))))
+        let is_hidden = |&other| {
+            listed.iter().find(|it| it.id == other).is_none_or(|it| manifest.is_behind(&it.manifest))
+        };
+        Ok(own.iter().any(is_hidden))
     }
 
     /// `None` if the logs turn out not to extend those of the base, which is then given up.
@@ -229,7 +244,7 @@ impl Backup<'_> {
         setup.check_opening_files(|| base.map_or(Ok(None), |it| series::read_setup(self.repository, it)))?;
         let sources = &Vec::from_iter(file.archives.nodes().map(connect));
         let Copied { cut, groups, old_history } = Copy { file, sources, base, writer: &self.writer }.run()?;
-        if let Some(base) = self.base.as_ref().filter(|it| !it.is_foreign(self.authority))
+        if let Some(base) = &self.base
             && let Some(group) = base.manifest.group_beyond(&cut)
         {
             bail!(Behind { group, number: base.id.number });
@@ -241,8 +256,10 @@ impl Backup<'_> {
             self.writer.forget_pieces();
             return Ok(None);
         }
-        let series =
-            self.base.as_ref().and_then(|base| series::continued(&self.listed, base, self.authority));
+        let series = self
+            .base
+            .as_ref()
+            .and_then(|base| series::continued(&self.listed, base, self.claim.id.authority));
         let extended = self.listed.iter().filter(|it| it.manifest.is_extended_by(&cut));
         let series = series.ok_or_else(|| extended.map(|it| it.id).collect());
         Ok(Some(Written { setup, groups, summary: Summary::of(&cut), old_history, series }))

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use sb_backup::{Location, OutFolder, OwnersShare, Restorable};
+use sb_backup::{Choice, Location, OutFolder, OwnersShare, Restorable};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::Name;
 
@@ -31,6 +31,9 @@ pub(crate) struct Arguments {
     /// Restore the backup with this number, and not the newest. It is needed if the backups there have diverged.
     #[arg(long)]
     number: Option<u64>,
+    /// If two networks have a backup with that number, the name of the one to restore. The refusal lists them.
+    #[arg(long, requires = "number", value_name = "NAME")]
+    manifest: Option<String>,
     // Gain: none; it is the operator's consent. Off because a restore gives up all that came after its cut. Turn it on
     // once you have read what that is. Journal: journal/backups.md.
     /// Go on, and give up what came after the cut. Without this, the source is only checked.
@@ -71,10 +74,14 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     advise(&arguments.out).map(|()| ExitCode::SUCCESS)
 }
 
-fn read(Arguments { sources, number, store, operator, .. }: &Arguments) -> Result<Restorable> {
+fn read(Arguments { sources, number, manifest, store, operator, .. }: &Arguments) -> Result<Restorable> {
     let folders = Vec::from_iter(sources.iter().filter_map(sb_backup::other_folder));
     match &sources[..] {
-        [backup] if folders.is_empty() => Restorable::from_backup(backup, *number, store.credentials()),
+        [backup] if folders.is_empty() => Restorable::from_backup(
+            backup,
+            &Choice { number: *number, manifest: manifest.clone() },
+            store.credentials(),
+        ),
         _ if folders.len() < sources.len() => bail!("give either one backup, or archives' data directories"),
         _ if number.is_some() => bail!("--number is for a backup, and {} is none", sources[0]),
         _ => Restorable::from_archives(&folders, store.credentials(), || {

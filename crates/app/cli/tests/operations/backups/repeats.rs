@@ -1,5 +1,7 @@
 //! What is left of the networks that a restore has given up.
 
+use sb_backup::{BackupOptions, Credentials, LiveArchive, Location};
+
 use super::{assert_refused, copy, files_in, lose_everything, restore_and_start};
 use crate::ARCHIVES;
 use crate::fleet::Fleet;
@@ -19,6 +21,20 @@ fn numbers_in(fleet: &Fleet, place: &str) -> Vec<u64> {
 
 fn keep_an_archive(fleet: &Fleet, name: &str) {
     copy(&fleet.path_of(fleet.node_on(0, ARCHIVES), "data"), &fleet.path(name));
+}
+
+/// Restores the backup `safe` on other hosts. Also returns the path of that place.
+async fn rehearse(fleet: &Fleet) -> (Fleet, String) {
+    let mut rehearsal = Fleet::describe(3, "");
+    let safe = fleet.path("safe").display().to_string();
+    let moves = Vec::from_iter((0..3).map(|host| format!("--host h{host}={}", rehearsal.address(host))));
+    restore_and_start(&mut rehearsal, &format!("{safe} {}", moves.join(" "))).await;
+    (rehearsal, safe)
+}
+
+/// The table of the cut that a command has printed.
+fn table_in(said: &str) -> Vec<&str> {
+    said.lines().filter(|line| line.ends_with("all that came later")).collect()
 }
 
 #[tokio::test]
@@ -70,10 +86,7 @@ async fn a_rehearsals_backups_neither_hide_nor_prune_those_of_the_live_network()
     for _ in 0..2 {
         fleet.run("backup safe").await.unwrap();
     }
-    let mut rehearsal = Fleet::describe(3, "");
-    let safe = fleet.path("safe").display().to_string();
-    let moves = Vec::from_iter((0..3).map(|host| format!("--host h{host}={}", rehearsal.address(host))));
-    restore_and_start(&mut rehearsal, &format!("{safe} {}", moves.join(" "))).await;
+    let (rehearsal, safe) = rehearse(&fleet).await;
     fleet.pay(true).await;
 
     let of_rehearsal = format!("backup {safe} --keep 2");
@@ -101,4 +114,72 @@ async fn an_operators_folder_that_lacks_a_ledger_of_the_archives_is_refused_what
     fleet.run_admin("finish").await.unwrap();
 
     assert_refused(fleet.run("restore old --out mixed --accept-data-loss").await, "other groups");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_backup_keeps_its_number_and_its_objects_while_another_network_takes_several() {
+    let fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    let (rehearsal, safe) = rehearse(&fleet).await;
+    let operator = sb_node::OperatorFolder::open(&fleet.path("operator")).unwrap();
+    let (admin, runtime, meanwhile) =
+        (operator.admin().unwrap(), tokio::runtime::Handle::current(), std::sync::Once::new());
+    let options = BackupOptions { keep: 2, verify: false, credentials: Credentials::Environment };
+    let command = format!("backup {safe} --keep 2");
+
+    let taken = tokio::task::block_in_place(|| {
+        sb_backup::take_from(&operator, &Location::Folder(safe.into()), options, |id, handle| {
+            meanwhile.call_once(|| {
+                let said = runtime.block_on(async { rehearsal.run(&command).await }).unwrap();
+                assert!(said.contains("Backup 3 is complete"), "{said}");
+                // As if the slow backup had written it already.
+                let object =
+                    fleet.path("safe/objects").join(format!("0000000002-{}", sb_protocol::Hash::default()));
+                std::fs::write(&object, "").unwrap();
+                (0..2).for_each(|_| _ = runtime.block_on(async { rehearsal.run(&command).await }).unwrap());
+                assert!(object.exists());
+            });
+            LiveArchive::new(id, &admin, handle)
+        })
+    })
+    .unwrap();
+
+    assert_eq!((taken.number, numbers_in(&fleet, "safe")), (2, vec![1, 2, 4, 5]));
+    let said = fleet.run(&format!("{CHECK} --number 2")).await.unwrap_err();
+    assert!(said.contains("the source is intact"), "{said}");
+    assert_eq!(table_in(&said), table_in(&taken.summary.to_string()));
+}
+
+#[tokio::test]
+async fn a_number_that_two_networks_share_restores_neither_unasked() {
+    let fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    let (rehearsal, safe) = rehearse(&fleet).await;
+    // Neither sees the other's backup, as with release 0.4.0 when they began at once.
+    copy(&fleet.path("safe"), &fleet.path("other"));
+    let taken = fleet.run("backup other").await.unwrap();
+    rehearsal.run(&format!("backup {safe}")).await.unwrap();
+    for (path, bytes) in files_in(&fleet.path("other")) {
+        std::fs::write(fleet.path("safe").join(path.strip_prefix(fleet.path("other")).unwrap()), bytes)
+            .unwrap();
+    }
+
+    assert_refused(fleet.run(&format!("{CHECK} --number 2")).await, "each have a backup 2");
+    let said = fleet.run(&format!("{CHECK} --number 2 --manifest 0000000002-1-")).await.unwrap_err();
+    assert!(said.contains("the source is intact"), "{said}");
+    assert_eq!(table_in(&said), table_in(&taken));
+}
+
+#[tokio::test]
+async fn a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up() {
+    let mut fleet = Fleet::found(3).await;
+    for _ in 0..2 {
+        fleet.pay(true).await;
+        fleet.run("backup safe").await.unwrap();
+    }
+    lose_everything(&mut fleet, 0..3).await;
+    restore_and_start(&mut fleet, "safe --number 1").await;
+
+    assert_refused(fleet.run(CHECK).await, "backup 1 has been restored, and 2 would bring back");
+    assert_refused(fleet.run(&format!("{CHECK} --number 1")).await, "the source is intact");
 }
