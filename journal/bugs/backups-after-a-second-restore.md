@@ -19,6 +19,6 @@ The authority is read from each backup's copy of the operator's folder, so manif
 
 **Cost.** The last backups from before each restore stay until the operator removes them, and `backup` says so each time.
 
-**What is left.** Until a restored network's first backup, the place knows only of the abandoned one, whose backup is then the newest there is.
+**What is left.** Until a restored network's first backup, the place knows only of the abandoned one, whose backup is then the newest there is. [A restore now leaves a note](803-backups-of-two-networks.md).
 
 **Tests.** `backups_go_on_after_a_restore_from_before_an_earlier_restore` and `a_rehearsals_backups_neither_hide_nor_prune_those_of_the_live_network`.

@@ -15,7 +15,7 @@ use sb_store::{FrameRange, Manifest as Checkpointed};
 
 use crate::format::{GroupBackup, Manifest, Piece, StoredRun};
 use crate::writer::Writer;
-use crate::{needed, pieces};
+use crate::{OwnersShare, leavers, needed, pieces};
 
 /// So many of each archive's newest checkpoints are tried.
 const MAX_OFFERS: usize = 3;
@@ -23,6 +23,8 @@ const MAX_OFFERS: usize = 3;
 pub(crate) struct Copy<'a, S> {
     pub(crate) file: &'a NetworkFile,
     pub(crate) sources: &'a [S],
+    /// For the ledgers of other parties that the archives lack since a restore.
+    pub(crate) shares: &'a BTreeMap<Name, OwnersShare>,
     pub(crate) base: Option<&'a Manifest>,
     pub(crate) writer: &'a Writer<'a>,
 }
@@ -36,11 +38,16 @@ pub(crate) struct Copied {
 impl<S: Source> Copy<'_, S> {
     pub(crate) fn run(&self) -> Result<Copied> {
         let catalogues = Catalogues::of(self.sources);
-        let mut holders = BTreeMap::new();
+        let (mut holders, mut shares) = (BTreeMap::new(), BTreeMap::new());
         for group in self.file.network.groups() {
             match catalogues.holders(group, &self.keyring(group)) {
                 found if !found.is_empty() => _ = holders.insert(group, found),
                 _ if self.file.founding.contains(&group) => {}
+                _ if self.shares.contains_key(&group) => _ = shares.insert(group, &self.shares[&group]),
+                _ if self.file.awaits_consent(group) => bail!(
+                    "{group} awaits its owner's consent, and the operator's folder has no intact `owners/{group}`: copy \
+                     the one that the restore wrote there"
+                ),
                 _ => bail!("{}. See `superbuilder status`", Unrestorable::NoLog(group)),
             }
         }
@@ -53,11 +60,21 @@ impl<S: Source> Copy<'_, S> {
             let catalogues = Catalogues::of(self.sources);
             logs.par_iter_mut().try_for_each(|(&group, log)| self.read_log(group, log, &catalogues))?;
         }
-        let sources = |group| Vec::from_iter(holders[&group].iter().map(|&(source, _)| source));
-        let cut =
-            Cut::of(logs, &self.file.known(), |group, range| confirmed(group, range, &sources(group)).ok())?;
-        let old_history =
-            needed::old_history(&cut, |group, range| Ok(confirmed(group, range, &sources(group))?))?.needed;
+        for (&group, share) in &shares {
+            let log = share.log(self.file);
+            pieces.insert(
+                group,
+                self.copy_frames(group, &log.checkpoint().manifest, |_, range| share.frames(range))?,
+            );
+            logs.insert(group, log);
+        }
+        let frames = |group, range| match shares.get(&group) {
+            Some(share) => share.frames(range),
+            None => Ok(confirmed(group, range, &Vec::from_iter(holders[&group].iter().map(|it| it.0)))?),
+        };
+        let cut = Cut::of(logs, &self.file.known(), |group, range| frames(group, range).ok())?;
+        leavers::check(self.file, &cut)?;
+        let old_history = needed::old_history(&cut, frames)?.needed;
         let groups = cut.groups.par_iter().map(|(&group, kept)| Ok((group, self.write_log(kept)?)));
         let mut groups: BTreeMap<_, _> = groups.collect::<Result<_>>()?;
         groups
@@ -88,7 +105,12 @@ impl<S: Source> Copy<'_, S> {
                 .checkpoint(group, &self.keyring(group), index)
                 .map_err(anyhow::Error::from)
                 .and_then(|checkpoint| {
-                    let pieces = self.copy_frames(group, &checkpoint.manifest, &sources)?;
+                    let pieces = self.copy_frames(group, &checkpoint.manifest, |turn, range| {
+                        let mut sources = sources.clone();
+                        let first = turn % sources.len();
+                        sources.rotate_left(first);
+                        Ok(confirmed(group, range, &sources)?)
+                    })?;
                     Ok((GroupLog::new(group, self.keyring(group), checkpoint), pieces))
                 });
             match copied {
@@ -99,15 +121,18 @@ impl<S: Source> Copy<'_, S> {
         Err(failure)
     }
 
-    fn copy_frames(&self, group: Name, manifest: &Checkpointed, sources: &[&S]) -> Result<Vec<Piece>> {
+    /// `read` is also told the place of the piece, by which it can spread its work.
+    fn copy_frames(
+        &self,
+        group: Name,
+        manifest: &Checkpointed,
+        read: impl Fn(usize, FrameRange) -> Result<Bytes> + Sync,
+    ) -> Result<Vec<Piece>> {
         let divide = |stream| pieces::divide(manifest.frames(stream)).map(move |frames| (stream, frames));
         let wanted = Vec::from_iter(manifest.stream_ids().flat_map(divide));
         let pieces = wanted.into_par_iter().with_max_len(1).enumerate().map(|(turn, (stream, frames))| {
-            let mut sources = sources.to_vec();
-            let first = turn % sources.len();
-            sources.rotate_left(first);
             self.writer.write_piece(group, stream, frames.clone(), || {
-                let ranges = manifest.ranges(stream, frames).map(|range| confirmed(group, range, &sources));
+                let ranges = manifest.ranges(stream, frames).map(|range| read(turn, range));
                 Ok(ranges.collect::<Result<Vec<_>, _>>()?.concat())
             })
         });

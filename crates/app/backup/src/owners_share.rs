@@ -2,6 +2,9 @@
 //!
 //! It holds no secret. The owner believes only what its own ledger has signed, so the operator can choose no more than the cut.
 //!
+//! The archives get that ledger's log only from its restored replicas. Until then, backups and restores take it from
+//! a second copy of the share, in the operator's folder.
+//!
 //! | name | contents |
 //! | --- | --- |
 //! | `network.toml` | the restored network, in which the ledger has no replicas yet |
@@ -16,10 +19,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use sb_archive::restore::{Cut, Disks, GroupLog, Kept};
 use sb_node::deploy::Ownership;
-use sb_node::{FileDisk, NetworkFile, ReadOnlyDisk};
+use sb_node::{FileDisk, NetworkFile, OperatorFolder, ReadOnlyDisk};
 use sb_protocol::{ArchiveSets, Name, wire};
 use sb_replica::{Checkpoint, archive::Run};
-use sb_store::{Manifest, fetch};
+use sb_store::{FrameRange, Manifest, fetch};
 use serde::{Deserialize, Serialize};
 
 use crate::Summary;
@@ -40,7 +43,8 @@ struct Log {
 
 /// One owner's share of a restore, as far as it has been read.
 pub struct OwnersShare {
-    path: PathBuf,
+    ledger: Name,
+    frames: ReadOnlyDisk,
     file: NetworkFile,
     cut: Cut,
     random: u32,
@@ -70,20 +74,60 @@ impl OwnersShare {
 
     /// Reads the one at `path`, and checks its log against the keys of the `owner`.
     pub fn read(path: &Path, owner: &Ownership) -> Result<Self> {
-        let (file, ledger) = (NetworkFile::load(&path.join(NETWORK))?, owner.ledger());
+        let file = NetworkFile::load(&path.join(NETWORK))?;
         owner.check_restored(&file)?;
+        Self::of(path, file, owner.ledger())
+    }
+
+    /// Those that the last restore of the network `file` has left with its `operator`.
+    pub(crate) fn kept_by(operator: &OperatorFolder, file: &NetworkFile) -> BTreeMap<Name, Self> {
+        let kept = |ledger| {
+            // Release 0.4.0 wrote only the copy that is to be sent.
+            let places = [operator.path(), operator.path().parent()?].map(|it| Self::path_in(it, ledger));
+            places.iter().filter(|path| path.exists()).find_map(|path| {
+                let share =
+                    NetworkFile::load(&path.join(NETWORK)).map_err(anyhow::Error::from).and_then(|own| {
+                        let is_of_this_restore = own.operator_authority == file.operator_authority;
+                        is_of_this_restore.then(|| Self::of(path, own, ledger)).transpose()
+                    });
+                share.inspect_err(|error| tracing::warn!("{error:#}")).ok()?
+            })
+        };
+        file.owners.keys().filter_map(|&ledger| Some((ledger, kept(ledger)?))).collect()
+    }
+
+    /// Its ledger's log, for a cut of the network `file`.
+    pub(crate) fn log(&self, file: &NetworkFile) -> GroupLog {
+        let Kept { log, index, .. } = &self.cut.groups[&self.ledger];
+        let mut log = log.clone();
+        (log.last_kept, log.is_dormant) = (*index, file.awaits_consent(self.ledger));
+        log
+    }
+
+    /// All the frames of `range`, with right checksums.
+    pub(crate) fn frames(&self, range: FrameRange) -> Result<Bytes> {
+        let ledger = self.ledger;
+        let frames = fetch::serve(&self.frames, range).with_context(|| format!("{range} of {ledger}"))?;
+        ensure!(range.is_whole(&frames), "{range} of {ledger} is damaged");
+        Ok(frames)
+    }
+
+    fn of(path: &Path, file: NetworkFile, ledger: Name) -> Result<Self> {
         let read = || {
             let Log { checkpoint, runs, fence, index, random } = wire::decode(&fs::read(path.join(LOG))?)?;
-            let keyring = file.network.keyring(ledger).expect("the file has its charter");
+            let keyring = file.network.keyring(ledger).context("its network has no such ledger")?;
             let mut log = GroupLog::new(ledger, keyring, Checkpoint::new(Manifest::decode(&checkpoint)?)?);
             log.fence = log.fence.max(fence);
+            // Release 0.4.0 also wrote those before the checkpoint.
+            let first = log.checkpoint().index();
             runs.into_iter()
+                .filter(|run| run.end.end.index() > first)
                 .try_for_each(|run| log.push(run))
                 .map_err(|why| anyhow!("of some entries: {why}"))?;
             anyhow::Ok((Cut::of_one(ledger, log, index).context("it does not reach the cut")?, random))
         };
         let (cut, random) = read().with_context(|| path.join(LOG).display().to_string())?;
-        Ok(Self { path: path.to_owned(), file, cut, random })
+        Ok(Self { ledger, frames: ReadOnlyDisk::open(&path.join(FRAMES))?, file, cut, random })
     }
 
     /// The cut.
@@ -93,14 +137,12 @@ impl OwnersShare {
 
     /// Lays the ledger out in the folders of the `owner`, which signs a charter for it. Some hosts may have new `addresses`.
     pub fn consent(&self, owner: &mut Ownership, addresses: &BTreeMap<Name, String>) -> Result<()> {
-        let (ledger, source) = (owner.ledger(), ReadOnlyDisk::open(&self.path.join(FRAMES))?);
+        let ledger = self.ledger;
         owner.consent_to_restore(self.file.clone(), addresses, |network, disks| {
             let (archives, keys) = (&ArchiveSets::default(), &BTreeMap::new());
             let new = Disks { network, archives, keys, disks, cut: &self.cut, random: self.random };
             for range in fetch::ranges(&self.cut.groups[&ledger].log.checkpoint().manifest) {
-                let frames = fetch::serve(&source, range).with_context(|| format!("{range} of {ledger}"))?;
-                ensure!(range.is_whole(&frames), "{range} of {ledger} is damaged");
-                new.write_frames(ledger, &[(range, frames)])?;
+                new.write_frames(ledger, &[(range, self.frames(range)?)])?;
             }
             disks.keys().try_for_each(|&id| Ok(new.finish(id)?))
         })

@@ -1,23 +1,26 @@
 //! Restoring a whole network, from a backup or from surviving archives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use rayon::prelude::*;
-use sb_archive::restore::{Cut, Disks, Source, Survivors};
+use sb_archive::restore::{Catalogues, Cut, Disks, Source, Survivors};
 use sb_history::{Copies, Depth, History, Lacking};
 use sb_host::HistoryObject;
 use sb_node::deploy::{Renewed, Setup};
 use sb_node::{NetworkFile, OperatorFolder};
-use sb_protocol::Name;
-use sb_store::fetch;
+use sb_protocol::{Departure, Name};
+use sb_store::{FrameRange, fetch};
 
 use crate::repository::Repository;
 use crate::stopped::ArchiveFolder;
 use crate::stored::{FrameSink, Stored};
 use crate::workers::Workers;
-use crate::{Choice, Credentials, Location, OutFolder, OwnersShare, Summary, choice, needed};
+use crate::{
+    Choice, Credentials, Location, OutFolder, OwnersShare, Splits, Summary, choice, leavers, needed, series,
+};
 
 /// So many ranges of an archive's frames are written with one fsync.
 const RANGES_PER_WRITE: usize = 8;
@@ -30,6 +33,8 @@ pub struct Restorable {
     setup: Setup,
     cut: Cut,
     origin: Origin,
+    /// The ledgers that have left since the cut, and come back closed.
+    returning: BTreeSet<Name>,
     /// Where the history is that had left the nodes.
     history: Copies,
     credentials: Credentials,
@@ -39,7 +44,22 @@ pub struct Restorable {
 enum Origin {
     Backup(Stored),
     /// By group.
-    Archives(BTreeMap<Name, ArchiveFolder>),
+    Archives(BTreeMap<Name, Holder>),
+}
+
+/// What has the frames of one group.
+enum Holder {
+    Archive(ArchiveFolder),
+    Share(Box<OwnersShare>),
+}
+
+impl Holder {
+    fn frames(&self, group: Name, range: FrameRange) -> Result<Bytes> {
+        match self {
+            Self::Archive(archive) => Ok(archive.frames(group, range)?),
+            Self::Share(share) => share.frames(range),
+        }
+    }
 }
 
 impl Restorable {
@@ -49,7 +69,15 @@ impl Restorable {
         let repository = Repository::open(location, credentials, workers.runtime.handle())?;
         let (stored, setup, cut) = workers.pool.install(|| choice.open(repository))?;
         let history = Copies(vec![History::new(location.clone(), credentials)]);
-        Ok(Self { setup, cut, origin: Origin::Backup(stored), history, credentials, workers })
+        Ok(Self {
+            setup,
+            cut,
+            origin: Origin::Backup(stored),
+            returning: BTreeSet::new(),
+            history,
+            credentials,
+            workers,
+        })
     }
 
     /// The network of `operator`, from the data directory of at least one archive of each set. Those are only read.
@@ -63,18 +91,67 @@ impl Restorable {
         let setup = Setup::read(&operator)?;
         let history =
             setup.history_stores(operator.path().parent().unwrap_or(operator.path()), credentials)?;
-        let file = setup.file()?;
-        let read = Survivors::read(&archives, &file.known());
-        let Survivors { cut, sources, damage } = read.with_context(|| {
-            let sets = Vec::from_iter(file.archives.0.iter().map(|set| set.name.as_str())).join(", ");
-            format!(
-                "a restore of the network {} needs an intact archive of each set ({sets})",
-                file.network.name
-            )
-        })?;
+        let (mut file, mut returning) = (setup.file()?, BTreeSet::new());
+        let (shares, catalogues) = (OwnersShare::kept_by(&operator, &file), Catalogues::of(&archives));
+        // A ledger that comes back can take the cut further back, and to before another one has left.
+        let Survivors { cut, sources, damage } = loop {
+            let spare = shares.iter().map(|(&ledger, share)| (ledger, share.log(&file))).collect();
+            let survivors = Survivors::read_with(&archives, &file.known(), spare).with_context(|| {
+                let sets = Vec::from_iter(file.archives.0.iter().map(|set| set.name.as_str())).join(", ");
+                format!(
+                    "a restore of the network {} needs an intact archive of each set ({sets})",
+                    file.network.name
+                )
+            })?;
+            let has_log = |ledger| {
+                shares.contains_key(&ledger)
+                    || file
+                        .network
+                        .keyring(ledger)
+                        .is_some_and(|it| !catalogues.holders(ledger, &it).is_empty())
+            };
+            let mut late = leavers::late(&file, &survivors.cut);
+            late.retain(|it| it.can_return && (!it.is_closed || has_log(it.ledger)));
+            if late.is_empty() {
+                break survivors;
+            }
+            returning.extend(late.iter().map(|it| it.ledger));
+            file.network.departures.0.extend(late.iter().map(|it| (it.ledger, Departure::Closed)));
+        };
         damage.iter().for_each(|damage| tracing::warn!("{damage}. The cut is before that"));
-        let origin = Origin::Archives(sources.into_iter().map(|(group, it)| (group, it.clone())).collect());
-        Ok(Self { setup, cut, origin, history, credentials, workers: Workers::start()? })
+        returning.retain(|ledger| cut.groups.contains_key(ledger));
+        let mut holders =
+            BTreeMap::from_iter(shares.into_iter().map(|(group, it)| (group, Holder::Share(it.into()))));
+        holders.extend(sources.into_iter().map(|(group, it)| (group, Holder::Archive(it.clone()))));
+        holders.retain(|group, _| cut.groups.contains_key(group));
+        let origin = Origin::Archives(holders);
+        Ok(Self { setup, cut, origin, returning, history, credentials, workers: Workers::start()? })
+    }
+
+    /// The ledgers that have left since the cut. They go back with the others, and are closed.
+    pub fn returning(&self) -> &BTreeSet<Name> {
+        &self.returning
+    }
+
+    /// Which bundles it would split. A backup knows nothing of what came after it, but the `newest` network file does.
+    /// It refuses a cut from before a ledger was closed that has left, and cannot come back.
+    pub fn splits(&self, newest: Option<NetworkFile>) -> Result<Splits> {
+        let mut file = self.file()?;
+        file.network
+            .departures
+            .0
+            .retain(|it, _| !self.returning.contains(it) && !self.cut.lost_groups.contains(it));
+        let gone = leavers::check(&file, &self.cut)?;
+        let Origin::Backup(stored) = &self.origin else {
+            return Ok(Splits::of((&file, &self.cut), &[], gone, false));
+        };
+        let mut later =
+            Vec::from_iter(newest.filter(|it| it.network.builders[0].id() == file.network.builders[0].id()));
+        let is_blind = later.iter().all(|it| it.network.revision < file.network.revision);
+        let last = series::last_setup(&stored.repository, self.setup.authority()?)?;
+        later.extend(last.map(|it| it.file()).transpose()?);
+        // A ledger leaves only once the archives have the end of its bundles, and a backup reads them after the file.
+        Ok(Splits::of((&file, &self.cut), &later, BTreeSet::new(), is_blind))
     }
 
     /// The backup's number, if it is one.
@@ -151,7 +228,8 @@ impl Restorable {
     }
 
     fn write(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<()> {
-        let Renewed { file, keys, disks } = self.setup.renew(directory, addresses, &self.cut.lost_groups)?;
+        let Renewed { file, keys, disks } =
+            self.setup.renew(directory, addresses, &self.cut.lost_groups, &self.returning)?;
         let disks = Disks {
             network: &file.network,
             archives: &file.archives,
@@ -162,13 +240,14 @@ impl Restorable {
         };
         let mut shares = BTreeMap::new();
         for (&ledger, kept) in self.cut.groups.iter().filter(|&(&it, _)| file.is_owned(it)) {
-            shares.insert(
-                ledger,
-                OwnersShare::write(&OwnersShare::path_in(directory, ledger), &file, kept, disks.random)?,
-            );
+            let places = [directory, &directory.join("operator")].map(|it| OwnersShare::path_in(it, ledger));
+            let copies = places.iter().map(|path| OwnersShare::write(path, &file, kept, disks.random));
+            shares.insert(ledger, copies.collect::<Result<Vec<_>>>()?);
         }
         self.read_frames(&|group, frames| match shares.get(&group) {
-            Some(share) => Ok(fetch::accept(share, frames.iter().cloned()).map(drop)?),
+            Some(copies) => {
+                Ok(copies.iter().try_for_each(|it| fetch::accept(it, frames.iter().cloned()).map(drop))?)
+            }
             None if file.role(group).is_none() => Ok(()),
             None => Ok(disks.write_frames(group, frames)?),
         })?;
@@ -222,7 +301,7 @@ impl Restorable {
         let catalog = match &self.origin {
             Origin::Backup(stored) => stored.catalog(&self.cut),
             Origin::Archives(archives) => {
-                needed::old_history(&self.cut, |group, range| Ok(archives[&group].frames(group, range)?))
+                needed::old_history(&self.cut, |group, range| archives[&group].frames(group, range))
             }
         };
         Ok(catalog?.needed)

@@ -52,6 +52,12 @@ pub(crate) fn all(repository: &Repository) -> Result<Vec<Listed>> {
     Listed::read_all(repository, &repository.manifests()?)
 }
 
+/// The operator's folder in the newest intact backup of the network with this `authority`.
+pub(crate) fn last_setup(repository: &Repository, authority: Hash) -> Result<Option<Setup>> {
+    let last = all(repository)?.into_iter().rfind(|it| it.authority == Some(authority));
+    last.map_or(Ok(None), |it| read_setup(repository, &it.manifest))
+}
+
 /// Those of `ids` that are not known, by the `listed`, to be of a network with another `authority`.
 pub(crate) fn own(ids: &[ManifestId], listed: &[Listed], authority: Hash) -> Vec<ManifestId> {
     let is_foreign = |id| listed.iter().any(|it| it.id == id && it.is_foreign(authority));

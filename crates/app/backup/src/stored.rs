@@ -55,10 +55,12 @@ impl Stored {
         let setup: Setup = wire::decode(&self.repository.read(self.manifest.setup)?)?;
         let file = setup.file()?;
         let logs = self.manifest.groups.par_iter().map(|(&group, backup)| {
-            Ok((
-                group,
-                self.read_log(group, backup, &file.network).with_context(|| format!("the log of {group}"))?,
-            ))
+            let mut log =
+                self.read_log(group, backup, &file.network).with_context(|| format!("the log of {group}"))?;
+            if file.is_owned(group) {
+                (log.last_kept, log.is_dormant) = (backup.end.index(), file.awaits_consent(group));
+            }
+            Ok((group, log))
         });
         let logs = logs.collect::<Result<BTreeMap<_, _>>>()?;
         let manifests =

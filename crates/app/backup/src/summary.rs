@@ -22,6 +22,7 @@ struct Row {
     time_ms: u64,
     entries_beyond: u64,
     beyond_ms: u64,
+    is_dormant: bool,
 }
 
 impl Summary {
@@ -31,9 +32,15 @@ impl Summary {
         let ages_ms = self
             .groups
             .values()
-            .filter(|row| row.time_ms > 0)
+            .filter(|row| row.time_ms > 0 && !row.is_dormant)
             .map(|row| begun_ms.saturating_sub(row.time_ms));
-        self.groups.values().map(|row| row.beyond_ms).chain(ages_ms).max().unwrap_or(0)
+        self.groups
+            .values()
+            .filter(|row| !row.is_dormant)
+            .map(|row| row.beyond_ms)
+            .chain(ages_ms)
+            .max()
+            .unwrap_or(0)
     }
 
     pub(crate) fn of(cut: &Cut) -> Self {
@@ -42,6 +49,7 @@ impl Summary {
             time_ms,
             entries_beyond: log.end().index() - index,
             beyond_ms: end_time_ms.saturating_sub(time_ms),
+            is_dormant: log.is_dormant,
         };
         Self {
             time_ms: cut.time_ms(),
@@ -61,9 +69,12 @@ impl fmt::Display for Summary {
             None => writeln!(formatter, "cut: {}", time(self.time_ms))?,
         }
         write!(formatter, "{:<24} {:>12}  {:<24}  gives up", "group", "last entry", "its time")?;
-        for (group, Row { index, time_ms, entries_beyond, beyond_ms }) in &self.groups {
+        for (group, Row { index, time_ms, entries_beyond, beyond_ms, is_dormant }) in &self.groups {
             write!(formatter, "\n{:<24} {index:>12}  {:<24}  ", group.as_str(), time(*time_ms))?;
             match entries_beyond {
+                _ if *is_dormant => {
+                    write!(formatter, "nothing more: it awaits its owner's consent to an earlier restore")?
+                }
                 0 => write!(formatter, "all that came later")?,
                 _ => write!(
                     formatter,
@@ -96,7 +107,7 @@ mod tests {
 
     #[test]
     fn a_cut_lags_even_if_the_archived_logs_stand_still_with_it() {
-        let row = Row { index: 7, time_ms: 1_000, entries_beyond: 0, beyond_ms: 0 };
+        let row = Row { index: 7, time_ms: 1_000, entries_beyond: 0, beyond_ms: 0, is_dormant: false };
         let summary = Summary {
             time_ms: 1_000,
             groups: [("payments-0".parse().unwrap(), row)].into(),

@@ -21,7 +21,7 @@ use crate::repository::Repository;
 use crate::series::{self, Listed};
 use crate::workers::Workers;
 use crate::writer::Writer;
-use crate::{Credentials, Location, Summary, folder};
+use crate::{Credentials, Location, OwnersShare, Summary, folder};
 
 /// Archives move on while they are read, so a try may fail. The next keeps what it has written.
 const MAX_TRIES: u32 = 4;
@@ -243,7 +243,9 @@ impl Backup<'_> {
         let (file, base) = (&setup.file()?, self.base.as_ref().map(|base| &base.manifest));
         setup.check_opening_files(|| base.map_or(Ok(None), |it| series::read_setup(self.repository, it)))?;
         let sources = &Vec::from_iter(file.archives.nodes().map(connect));
-        let Copied { cut, groups, old_history } = Copy { file, sources, base, writer: &self.writer }.run()?;
+        let shares = &OwnersShare::kept_by(self.operator, file);
+        let Copied { cut, groups, old_history } =
+            Copy { file, sources, shares, base, writer: &self.writer }.run()?;
         if let Some(base) = &self.base
             && let Some(group) = base.manifest.group_beyond(&cut)
         {

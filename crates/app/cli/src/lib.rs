@@ -108,7 +108,7 @@ enum Command {
     Owner(owner::Arguments),
     /// Copy what is new in a running network's archives, and the operator's folder, to a folder or an S3 store.
     Backup(backup::Arguments),
-    /// Lay a whole network out again, from a backup or from surviving archives, so that no bundle is split.
+    /// Lay a whole network out again, from a backup or from surviving archives, with all groups at one moment.
     Restore(restore::Arguments),
 }
 

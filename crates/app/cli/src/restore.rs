@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use sb_backup::{Choice, Location, OutFolder, OwnersShare, Restorable};
+use sb_backup::{Choice, Location, OutFolder, OwnersShare, Restorable, Splits};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::Name;
 
@@ -14,7 +14,7 @@ use crate::output::say;
 use crate::status::Operator;
 
 pub(crate) const WARNING: &str = "\
-Whatever the network did after the cut is lost, also what it acknowledged or called final. No bundle is split.
+Whatever the network did after the cut is lost, also what it acknowledged or called final.
 An id that was alive after the cut, and has left no trace, will read as in_doubt.";
 
 #[derive(clap::Args)]
@@ -44,6 +44,11 @@ pub(crate) struct Arguments {
     /// Go on even if some old blocks, statuses and receipts are neither in the source nor in the history store.
     #[arg(long, requires = "accept_data_loss")]
     accept_lost_history: bool,
+    // Gain: none; it is the operator's consent. Off because a later source may have the ledger that this one lacks. Turn
+    // it on if none has. Journal: journal/bugs/805-a-restore-split-bundles.md.
+    /// Go on even if a ledger cannot go back with the others, and so keeps its parts of bundles that they lose.
+    #[arg(long, requires = "accept_data_loss")]
+    accept_split_bundles: bool,
     #[command(flatten)]
     store: Store,
     #[command(flatten)]
@@ -63,15 +68,28 @@ pub(crate) fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some(number) = network.number() {
         say!("Backup {number}.")?;
     }
-    say!("{}\n\n{WARNING}\n", network.summary())?;
+    let newest = arguments.operator.open().ok().and_then(|it| NetworkFile::load(&it.network_file()).ok());
+    let splits = network.splits(newest)?;
+    say!("{}", network.summary())?;
+    for ledger in network.returning() {
+        say!(
+            "{ledger} has left since the cut. It goes back with the others, and stays closed until it leaves again."
+        )?;
+    }
+    say!("\n{WARNING}\n{splits}\n")?;
     if !arguments.accept_data_loss {
         network.check(&out, &addresses)?;
         bail!("the source is intact, and nothing has been written. To go on, give --accept-data-loss");
     }
+    ensure!(
+        arguments.accept_split_bundles || !splits.needs_consent(),
+        "this would split bundles, and nothing has been written. Use a later backup or archives if you have any. \
+         Otherwise add --accept-split-bundles"
+    );
     if !network.lay_out(&out, &addresses, arguments.accept_lost_history)? {
         say!("This restore had been done already.")?;
     }
-    advise(&arguments.out).map(|()| ExitCode::SUCCESS)
+    advise(&arguments.out, &splits).map(|()| ExitCode::SUCCESS)
 }
 
 fn read(Arguments { sources, number, manifest, store, operator, .. }: &Arguments) -> Result<Restorable> {
@@ -90,7 +108,7 @@ fn read(Arguments { sources, number, manifest, store, operator, .. }: &Arguments
     }
 }
 
-fn advise(out: &Path) -> Result<()> {
+fn advise(out: &Path, splits: &Splits) -> Result<()> {
     let (operator, hosts) = (out.join("operator"), out.join("hosts"));
     if !hosts.exists() {
         return say!("The network is laid out. Run `superbuilder up --directory {}`.", out.display());
@@ -114,6 +132,12 @@ fn advise(out: &Path) -> Result<()> {
             "{ledger} belongs to another party, and bundles wait for it. Send its owner {}, and run `superbuilder admin accept` \
              on the charter that comes back.",
             OwnersShare::path_in(out, ledger).display()
+        )?;
+    }
+    for ledger in &splits.joined_later {
+        say!(
+            "Send the owner of {ledger} {}. With that, `superbuilder owner restore` lists the bundles that are split.",
+            operator.join("network.toml").display()
         )?;
     }
     Ok(())

@@ -6,7 +6,7 @@ use std::fs;
 use sb_client::{ApiError, api};
 use sb_node::deploy::Parting;
 use sb_protocol::{BundleId, Genesis, Name, Refusal, Status};
-use sb_testkit::assert_refused;
+use sb_testkit::{assert_refused, copy};
 use tokio::task::JoinSet;
 
 use crate::backups::{lose_everything, restore_and_start};
@@ -15,7 +15,7 @@ use crate::indexer::Indexer;
 use crate::keys::{new_receipt, verifies};
 use crate::load::{Load, merchant, transaction};
 use crate::operators::open;
-use crate::{BUILDER, PAYMENTS, TICKETING, eventually};
+use crate::{ARCHIVES, BUILDER, PAYMENTS, TICKETING, eventually};
 
 const LEAVER: Name = Name::new("payments-1");
 
@@ -114,6 +114,35 @@ async fn a_ledger_leaves_under_load_with_no_bundle_split_and_nothing_waits_for_i
     assert!(verifies(&fleet, &receipt).await);
     // A new index never gets the leaver's halves of the old bundles.
     until_indexed(&fleet, &Indexer::start(&fleet, "machine-0").await).await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_has_left_since_an_archive_died_goes_back_with_the_others() {
+    let mut fleet = with_a_second_currency().await;
+    let (client, network) = (fleet.client(), fleet.file().network.name);
+    client.send_and_wait(transaction(network, LEAVER, true)).await.unwrap();
+    fleet.stop(2).await;
+    copy(&fleet.path_of(fleet.node_on(2, ARCHIVES), "data"), &fleet.path("archive"));
+    fleet.boot(2, "");
+    let given_up = async || client.send_and_wait(transaction(network, LEAVER, true)).await.ok();
+    assert!(matches!(eventually("a ticket is bought", given_up).await.status, Status::Applied { .. }));
+    fleet.run_admin("leave payments-1").await.unwrap();
+    copy(&fleet.path("operator"), &fleet.path("newest"));
+    lose_everything(&mut fleet, 0..3).await;
+
+    restore_and_start(&mut fleet, "archive --operator newest").await;
+
+    let (client, (event, account)) = (fleet.client(), merchant(LEAVER));
+    assert_eq!(Vec::from_iter(fleet.file().network.departures.under_way()), [LEAVER]);
+    let agree = async || {
+        let takings = client.call(api::GetBalance { ledger: LEAVER, account }).await.ok()?.value;
+        let event = client.call(api::GetEvent { ledger: TICKETING, event }).await.ok()?.value?;
+        let sold = event.seats - event.seats_left;
+        (sold < 2 && takings / Genesis::MERCHANT_PRICE == sold).then_some(())
+    };
+    eventually("each payment has its ticket", agree).await;
+    fleet.run_admin("leave payments-1").await.unwrap();
+    fleet.all_is_well().await;
 }
 
 #[tokio::test]

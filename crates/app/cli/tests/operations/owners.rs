@@ -15,12 +15,12 @@ use sb_testkit::{assert_refused, copy, files_in, now_s};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
-use crate::backups::{boot_restored, lose_everything};
+use crate::backups::{boot_restored, cut_in, lose_everything};
 use crate::fleet::Fleet;
 use crate::indexer::Indexer;
 use crate::keys::verifies;
 use crate::load::{LIFETIME_S, Load, SEED};
-use crate::{BINARY, BUILDER, GIVE_UP, PAYMENTS, eventually, id};
+use crate::{ARCHIVES, BINARY, BUILDER, GIVE_UP, PAYMENTS, eventually, id};
 
 const PARKING: Name = Name::new("parking-0");
 const LOT: Name = Name::new("lot");
@@ -347,6 +347,74 @@ async fn the_operator_goes_on_without_an_owner_who_stays_away() {
     fleet.run_admin("leave parking-0 --even-if-down").await.unwrap();
     fleet.all_is_well().await;
     fleet.pay(true).await;
+}
+
+#[tokio::test]
+async fn a_restored_network_is_backed_up_and_restored_again_before_an_owner_has_consented() {
+    let mut fleet = Fleet::found(3).await;
+    let mut owner = Owner::join(&fleet).await;
+    back_up_with(&fleet, park(&fleet, 1).await).await;
+    owner.lose_every_machine().await;
+    let mut paid = Vec::new();
+
+    for source in ["safe", "safe", "archive --operator newest"] {
+        lose_everything(&mut fleet, 0..3).await;
+        fleet.run(&format!("restore {source} --out restored --accept-data-loss")).await.unwrap();
+        let _is_replaced = fs::remove_dir_all(owner.path("share"));
+        send(&fleet.path("restored/owners/parking-0"), &owner.path("share"));
+        boot_restored(&mut fleet);
+        paid.push(fleet.pay(false).await);
+        back_up_with(&fleet, *paid.last().unwrap()).await;
+        fleet.stop(0).await;
+        for (from, to) in [
+            (fleet.path_of(fleet.node_on(0, ARCHIVES), "data"), "archive"),
+            (fleet.path("operator"), "newest"),
+        ] {
+            let _is_replaced = fs::remove_dir_all(fleet.path(to));
+            copy(&from, &fleet.path(to));
+        }
+        fleet.boot(0, "");
+    }
+
+    owner.run("restore share --accept-data-loss").await.unwrap();
+    owner.get_accepted(&fleet, "finish --network network.toml", 2).await;
+    owner.all_is_well(&fleet).await;
+    park(&fleet, 2).await;
+    for id in paid {
+        fleet.assert_applied(id).await;
+    }
+    fleet.run("backup safe").await.unwrap();
+}
+
+/// Takes backups until one is cut after the transaction `id` was applied.
+async fn back_up_with(fleet: &Fleet, id: BundleId) {
+    fleet.assert_applied(id).await;
+    let applied_by = std::time::SystemTime::now();
+    let has_it = async || (cut_in(&fleet.run("backup safe").await.unwrap()) > applied_by).then_some(());
+    eventually("a backup has it", has_it).await;
+}
+
+#[tokio::test]
+async fn a_restore_to_before_an_owner_joined_asks_before_it_splits_its_bundles() {
+    let mut fleet = Fleet::found(3).await;
+    back_up_with(&fleet, fleet.pay(true).await).await;
+    let said = fleet.run("restore safe --out restored").await.unwrap_err();
+    assert!(said.contains("No bundle is split"), "{said}");
+    let owner = Owner::join(&fleet).await;
+    let split = park(&fleet, 1).await;
+    fleet.stop_all(0..3).await;
+
+    let unchecked = fleet.run("restore safe --out restored --operator lost").await.unwrap_err();
+    assert!(
+        unchecked.contains("has joined since") && !unchecked.contains("No bundle is split"),
+        "{unchecked}"
+    );
+    let restore = "restore safe --out restored --accept-data-loss";
+    assert_refused(fleet.run(restore).await, "parking-0 belongs to another party, joined after the cut");
+    assert!(!fleet.path("restored").exists());
+    fleet.run(&format!("{restore} --accept-split-bundles")).await.unwrap();
+    //LIST
+    let _ = (owner, split);
 }
 
 async fn offer(fleet: &Fleet, charter: &OwnerCharter) -> Result<String, String> {

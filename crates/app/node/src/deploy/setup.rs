@@ -15,11 +15,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use sb_history::{Copies, Credentials};
 use sb_host::Disk;
-use sb_protocol::{GroupKey, Hash, Name, NodeId};
+use sb_protocol::{Departure, GroupKey, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::settings::{INHERITED, Settings};
-use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, description};
+use super::{Deployment, ESTATE, Estate, NEXT_NETWORK, Parting, description};
 use crate::files::{self, InFile};
 use crate::operator::{AUTHORITY, CHARTERS, CONFIG, DATA, NETWORK, SAVED_NETWORK};
 use crate::tls::digest_of_authority;
@@ -135,12 +135,13 @@ impl Setup {
     }
 
     /// Writes the restored network's folders into the empty `directory`. Some hosts may have new `addresses`.
-    /// It does not have the `lost_groups`.
+    /// It does not have the `lost_groups`, and has the `returning` ledgers again, which had left.
     pub fn renew(
         &self,
         directory: &Path,
         addresses: &BTreeMap<Name, String>,
         lost_groups: &BTreeSet<Name>,
+        returning: &BTreeSet<Name>,
     ) -> Result<Renewed> {
         for (path, bytes) in self.files.iter().filter(|(path, _)| path.starts_with(OPERATOR)) {
             let is_inside = path.components().all(|part| matches!(part, Component::Normal(_)));
@@ -160,7 +161,7 @@ impl Setup {
         operator.renew_authority()?;
         match self.is_local() {
             true => self.renew_local(&operator, old),
-            false => self.renew_deployment(operator, addresses, lost_groups),
+            false => self.renew_deployment(operator, addresses, lost_groups, returning),
         }
     }
 
@@ -178,12 +179,14 @@ impl Setup {
         operator: OperatorFolder,
         addresses: &BTreeMap<Name, String>,
         lost_groups: &BTreeSet<Name>,
+        returning: &BTreeSet<Name>,
     ) -> Result<Renewed> {
         let mut deployment = Deployment::take_turn(operator)?;
         // An owner has no past to consent to before its ledger is in service, and joins again.
         let newcomer = deployment.file.new_ledger().filter(|&it| deployment.file.is_owned(it));
         lost_groups.iter().chain(&newcomer).for_each(|&group| deployment.remove_group(group));
         let predecessors = deployment.renumber(addresses)?;
+        returning.iter().try_for_each(|&ledger| deployment.bring_back(ledger))?;
         deployment.operator.note_restore(&mut deployment.file)?;
         deployment.save_revision()?;
         deployment.operator.note_founding(&deployment.file)?;
@@ -291,18 +294,8 @@ impl Deployment {
         for (id, address) in Vec::from_iter(moves) {
             self.file.nodes.entry(id).and_modify(|endpoint| endpoint.address.clone_from(address));
         }
-        let Estate { hosts, host, numbers, sizes, inheritance, only_announced, partings, .. } =
-            std::mem::take(&mut self.estate);
-        self.estate = Estate {
-            hosts,
-            host,
-            numbers,
-            sizes,
-            inheritance,
-            only_announced,
-            partings,
-            ..Estate::default()
-        };
+        self.estate = std::mem::take(&mut self.estate).restored();
+        self.estate.lost.retain(|host| !addresses.contains_key(host));
         description::move_hosts(&mut self.estate.host, addresses)?;
         for id in homeless {
             if let Err(error) = self.grow(id.group, 1, &[]) {
@@ -310,6 +303,49 @@ impl Deployment {
             }
         }
         Ok(predecessors)
+    }
+
+    /// Makes a `ledger` that has left a closed one again, with as many replicas as the first builder group has.
+    fn bring_back(&mut self, ledger: Name) -> Result<()> {
+        self.file.network.departures.0.insert(ledger, Departure::Closed);
+        self.estate.partings.insert(ledger, Parting::Later);
+        if !self.file.is_owned(ledger) {
+            self.grow(ledger, 1, &[]).with_context(|| format!("no host can take {ledger} back"))?;
+            let others = self.file.group(self.first_builder()).len().saturating_sub(1);
+            if let Err(error) = self.grow(ledger, others, &[]) {
+                tracing::warn!("{ledger} comes back with fewer replicas: {error:#}");
+            }
+        }
+        self.give_to_archives(ledger);
+        Ok(())
+    }
+}
+
+impl Estate {
+    /// What still holds once all nodes are new. Every field is named, so that a new one cannot be forgotten.
+    fn restored(self) -> Self {
+        Self {
+            // These are about the old nodes, and their changes that were under way.
+            leaving: Default::default(),
+            postponed: Default::default(),
+            provisioned: Default::default(),
+            overriding: Default::default(),
+            // The logs have gone back on purpose, and every node starts on the same file.
+            milestones: Default::default(),
+            is_held_back: false,
+            // A restored replica shows the last file of its old log, until its group commits the new one.
+            issued: self.issued,
+            hosts: self.hosts,
+            host: self.host,
+            numbers: self.numbers,
+            lost: self.lost,
+            sizes: self.sizes,
+            spread: self.spread,
+            inheritance: self.inheritance,
+            excused: self.excused,
+            only_announced: self.only_announced,
+            partings: self.partings,
+        }
     }
 }
 

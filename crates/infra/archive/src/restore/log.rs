@@ -18,12 +18,17 @@ pub struct GroupLog {
     runs: Vec<Run>,
     /// The highest generation that is known to have been begun.
     pub fence: u64,
+    /// The last entry that a cut may keep. An earlier restore may have given up some that the group has signed.
+    pub last_kept: u64,
+    /// Whether the group has not run since that restore. It has then told nobody anything, however old its log is.
+    pub is_dormant: bool,
 }
 
 impl GroupLog {
     /// The log of the `group` with this `key`, with no entry yet.
     pub fn new(group: Name, keyring: Keyring, checkpoint: Checkpoint) -> Self {
-        Self { group, keyring, fence: checkpoint.end().generation, checkpoint, runs: Vec::new() }
+        let fence = checkpoint.end().generation;
+        Self { group, keyring, fence, checkpoint, runs: Vec::new(), last_kept: u64::MAX, is_dormant: false }
     }
 
     /// The group's.
@@ -36,9 +41,9 @@ impl GroupLog {
         &self.checkpoint
     }
 
-    /// All that it has been given.
+    /// Those that reach beyond the checkpoint.
     pub fn runs(&self) -> &[Run] {
-        &self.runs
+        &self.runs[self.runs.partition_point(|run| run.end.end.index() <= self.checkpoint.index())..]
     }
 
     /// Where it ends.
@@ -46,9 +51,13 @@ impl GroupLog {
         self.runs.last().map_or(self.checkpoint.end(), |run| run.end.end)
     }
 
-    /// Appends `run`, or says why not.
+    /// Appends `run`, or says why not. The first may begin before the checkpoint.
     pub fn push(&mut self, run: Run) -> Result<(), &'static str> {
-        if run.after != self.end() || run.entries.is_empty() {
+        let mut ends =
+            run.entries.iter().scan(run.after, |end, entry| Some(std::mem::replace(end, end.then(entry))));
+        let follows =
+            if self.runs.is_empty() { ends.any(|it| it == self.end()) } else { run.after == self.end() };
+        if !follows || run.entries.is_empty() {
             return Err("they do not follow the entries before them");
         } else if !run.is_signed(&self.keyring) {
             return Err("they are not those that the group has signed");

@@ -1,9 +1,10 @@
 //! How much of each group's log a restore keeps.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use sb_group::{Reached, SealCheck};
+use sb_group::{Configuration, Reached, SealCheck};
 use sb_protocol::{Keyring, Name, Network, sabotage::Bug};
 use sb_replica::restore::History;
 use sb_store::{Catalog, FrameRange, fetch};
@@ -101,7 +102,7 @@ impl Cut {
     pub fn time_ms(&self) -> u64 {
         let counted =
             self.groups.iter().filter(|(group, kept)| kept.time_ms > 0 || !self.founding.contains(group));
-        counted.map(|(_, kept)| kept.time_ms).min().unwrap_or(0)
+        counted.filter(|(_, kept)| !kept.log.is_dormant).map(|(_, kept)| kept.time_ms).min().unwrap_or(0)
     }
 }
 
@@ -122,7 +123,7 @@ fn span(log: &GroupLog, own: &History, histories: &BTreeMap<Name, History>, netw
         Some(Heard { at, group, index })
     });
     LogSpan {
-        last: log.end().index(),
+        last: log.end().index().min(log.last_kept),
         heard: heard.filter(|_| !Bug::RestoreIgnoresHeard.is_planted()).collect(),
     }
 }
@@ -136,7 +137,7 @@ fn reached(log: &GroupLog, index: u64) -> Reached {
 pub struct Survivors<'a, S> {
     /// Each log in it begins at the newest checkpoint that is intact and not beyond the cut.
     pub cut: Cut,
-    /// By group, the archive that has the frames of that checkpoint.
+    /// By group, the archive that has the frames of that checkpoint. A spare log has none.
     pub sources: BTreeMap<Name, &'a S>,
     /// The damage for which a log ends earlier than its archive's did.
     pub damage: Vec<Unrestorable>,
@@ -145,6 +146,15 @@ pub struct Survivors<'a, S> {
 impl<'a, S: Source> Survivors<'a, S> {
     /// Reads and checks all that a restore needs.
     pub fn read(sources: &'a [S], known: &Known) -> Result<Self, Unrestorable> {
+        Self::read_with(sources, known, BTreeMap::new())
+    }
+
+    /// The same, with `spare` logs for groups of which no archive has one.
+    pub fn read_with(
+        sources: &'a [S],
+        known: &Known,
+        mut spare: BTreeMap<Name, GroupLog>,
+    ) -> Result<Self, Unrestorable> {
         let (network, catalogues) = (known.network, Catalogues::of(sources));
         let (mut logs, mut holders, mut damage) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         let mut lost_groups = BTreeSet::new();
@@ -152,7 +162,10 @@ impl<'a, S: Source> Survivors<'a, S> {
             let keyring = network.keyring(group).expect("it is one of the network's");
             let candidates = catalogues.holders(group, &keyring);
             if candidates.is_empty() {
-                lost_groups.extend(Some(group).filter(|it| !known.founding.contains(it)));
+                match spare.remove(&group) {
+                    Some(log) => _ = logs.insert(group, log),
+                    None => lost_groups.extend(Some(group).filter(|it| !known.founding.contains(it))),
+                }
                 continue;
             }
             check_same_restore(group, &keyring, &candidates)?;
@@ -162,10 +175,11 @@ impl<'a, S: Source> Survivors<'a, S> {
             holders.insert(group, candidates);
         }
         check_added_later(&lost_groups, &logs, known)?;
-        let frames =
-            |group, range| holders[&group].iter().find_map(|(source, _)| source.frames(group, range).ok());
+        let frames = |group, range| {
+            holders.get(&group)?.iter().find_map(|(source, _)| source.frames(group, range).ok())
+        };
         let (mut cut, mut sources) = (Cut::of(logs, known, frames)?, BTreeMap::new());
-        for (&group, kept) in &mut cut.groups {
+        for (&group, kept) in cut.groups.iter_mut().filter(|(group, _)| holders.contains_key(group)) {
             sources.insert(group, kept.move_to_intact_checkpoint(group, &holders[&group])?);
         }
         Ok(Self { cut: Cut { lost_groups, ..cut }, sources, damage })
@@ -239,6 +253,11 @@ fn longest_log<S: Source>(
 }
 
 impl Kept {
+    /// The last of the operator's revisions that the group has logged at the cut.
+    pub fn last_revision(&self, seal_check: &SealCheck) -> Option<Arc<Configuration>> {
+        reached(&self.log, self.index).revisions.into_iter().rfind(|it| seal_check.0(it))
+    }
+
     /// The objects of the history store that the group has at the cut. `frames` reads those of its checkpoint.
     pub fn catalog(&self, frames: impl FnMut(FrameRange) -> Option<Bytes>) -> Option<Catalog> {
         let mut catalog = self.log.checkpoint.manifest.catalog(frames)?;

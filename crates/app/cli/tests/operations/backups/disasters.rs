@@ -278,3 +278,31 @@ async fn the_network_of_up_comes_back_too() {
         Client::new(file.gateway_urls()).call(api::GetBalance { ledger: PAYMENTS, account: payee }).await;
     assert_eq!(balance.unwrap().value, 5);
 }
+
+#[tokio::test]
+async fn a_restored_folder_knows_the_old_file_that_a_group_without_a_majority_still_shows() {
+    let mut fleet = Fleet::found(3).await;
+    fleet.pay(false).await;
+    for id in [1, 2].map(|host| fleet.node_on(host, PAYMENTS)) {
+        fs::remove_file(fleet.path_of(id, "node.toml")).unwrap();
+        crate::eventually("it has stopped", async || fleet.admin().status(id).await.err()).await;
+    }
+    let revision = fleet.file().network.revision;
+    let grow = format!("grow gateway --replicas {}", fleet.file().network.gateways.len() + 1);
+    fleet.run_until(&grow, async || fleet.file().network.revision > revision).await;
+    fleet.run("backup safe").await.unwrap();
+    lose_everything(&mut fleet, 0..3).await;
+    fleet.run("restore safe --out restored --accept-data-loss").await.unwrap();
+    let file = sb_node::NetworkFile::load(&fleet.path("restored/operator/network.toml")).unwrap();
+    let chosen = file.group(PAYMENTS)[0];
+    for id in &file.group(PAYMENTS)[1..] {
+        let config = |host| format!("restored/hosts/h{host}/nodes/{PAYMENTS}.{}/node.toml", id.number);
+        (0..3).for_each(|host| _ = fs::remove_file(fleet.path(&config(host))));
+    }
+    super::boot_restored(&mut fleet);
+    fleet.until_loaded(chosen).await;
+
+    fleet.run_admin(&format!("override {chosen} --accept-data-loss")).await.unwrap();
+
+    fleet.pay(false).await;
+}

@@ -67,7 +67,10 @@ async fn a_restore_that_loses_an_announced_builder_group_leaves_the_others_in_se
     let lost = file.new_builder().into_iter().collect();
     save_sealed(&fleet, file);
 
-    let renewed = Setup::read(&operator).unwrap().renew(&fleet.path("new"), &BTreeMap::new(), &lost).unwrap();
+    let renewed = Setup::read(&operator)
+        .unwrap()
+        .renew(&fleet.path("new"), &BTreeMap::new(), &lost, &[].into())
+        .unwrap();
 
     assert_eq!((renewed.file.network.builders.len(), renewed.file.new_builder()), (2, None));
 }

@@ -57,7 +57,7 @@ async fn await_first_times(fleet: &Fleet) {
     crate::eventually("every group has logged a time", has_time).await;
 }
 
-fn cut_in(said: &str) -> SystemTime {
+pub(crate) fn cut_in(said: &str) -> SystemTime {
     let time = said.lines().find_map(|line| line.strip_prefix("cut: ")).unwrap_or_else(|| panic!("{said}"));
     // A group logs its first time up to a second after it is founded.
     if time.starts_with("the founding of") {
