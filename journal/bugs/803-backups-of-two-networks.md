@@ -11,12 +11,12 @@
 - A backup first claims its number: it writes `claims/NUMBER-AUTHORITY-NONCE`, lists, and gives way if another network has that number too. So a number, and every object under it, belongs to one network.
 - A backup builds only on its own network's, is overtaken only by those, and prunes only those. Objects under another network's claim stay. A claim that is a day older than the pruner's own is cleared away, and a backup that finds its claim or its base gone begins again. An overtaken try removes its manifest.
 - Twins of two networks, which earlier releases may have left, are refused and listed with their cuts. `--manifest` chooses.
-- A restore writes `given-up/NUMBER-AUTHORITY` for each network in the place. A plain restore refuses any other backup of those networks.
+- A restore writes `given-up/NUMBER-AUTHORITY` for each network that has a later backup there. A plain restore refuses any other backup of those networks.
 
-**Options that were not taken.** Putting the series into objects' names changes the manifest, which the last release must still read, and two new series that begin at once have the same name. It would also have left `--number` ambiguous. A conditional write would make the claim one step, but not every S3-compatible store has one. Leaving a note only for a backup that is not the newest misses an abandoned network whose timer still runs.
+**Options that were not taken.** Putting the series into objects' names changes the manifest, which the last release must still read, and two new series that begin at once have the same name. It would also have left `--number` ambiguous. A conditional write would make the claim one step, but not every S3-compatible store has one. The first version left a note after every restore. An existing test then showed the cost: after any rehearsal, the live network's plain restore was refused for good.
 
-**Cost.** A backup makes one more write, one more delete and about seven more listings. A restored network's first backup is a full one. After a rehearsal with `--accept-data-loss`, a plain restore asks for `--number` until the note is removed.
+**Cost.** A backup makes one more write, one more delete and about seven more listings. A restored network's first backup is a full one. After a rehearsal with an older backup, a plain restore asks for `--number` until the note is removed.
 
-**What is left.** A restore from archives does not know where the backups are, and one from a place that it cannot write to only warns. Until the restored network's first backup, such a place shows the abandoned network alone. A `backup` of release 0.4.0 heeds no claim.
+**What is left.** A restore from archives does not know where the backups are, and one from a place that it cannot write to only warns. Until the restored network's first backup, such a place shows the abandoned network alone. If the newest backup is restored and the old network and its timer run on, against the manual, that looks just like a rehearsal, and a plain restore takes its later backup. A `backup` of release 0.4.0 heeds no claim.
 
 **Tests.** `a_slow_backup_keeps_its_number_and_its_objects_while_another_network_takes_several`, `a_number_that_two_networks_share_restores_neither_unasked`, `a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up` and `networks_that_begin_at_once_never_share_a_number`.

@@ -6,11 +6,11 @@ use anyhow::{Context, Result, bail, ensure};
 use sb_archive::restore::Cut;
 use sb_node::deploy::Setup;
 
-use crate::Summary;
 use crate::format::{GivenUp, ManifestId};
 use crate::repository::{Damage, Repository};
 use crate::series::{self, Listed, numbers};
 use crate::stored::Stored;
+use crate::{Summary, folder};
 
 const HOW_TO_CHOOSE: &str =
     "Choose with --number: without --accept-data-loss, that only shows the backup's cut";
@@ -111,11 +111,18 @@ fn check_undisputed(repository: &Repository, (stored, setup, cut): &Opened) -> R
     }
 }
 
-/// Notes that all networks in the place are given up for its backup with the number `restored`. Until the restored
-/// network's first backup, nothing else there would show that.
+/// Notes which networks have later backups than the one with the number `restored`, and so are given up. Until the
+/// restored network's first backup, nothing else in the place would show that.
 pub(crate) fn note_restore(repository: &Repository, restored: u64) -> Result<()> {
-    let mut networks = Vec::from_iter(series::all(repository)?.iter().filter_map(|it| it.authority));
+    let mut later = repository.manifests()?;
+    later.retain(|id| id.number > restored);
+    let mut networks =
+        Vec::from_iter(Listed::read_all(repository, &later)?.iter().filter_map(|it| it.authority));
     networks.sort();
     networks.dedup();
-    networks.into_iter().try_for_each(|authority| repository.note(GivenUp { restored, authority }.path()))
+    networks.into_iter().try_for_each(|authority| {
+        let path = GivenUp { restored, authority }.path();
+        repository.note(path.clone())?;
+        folder::make_private(&repository.location, &path)
+    })
 }

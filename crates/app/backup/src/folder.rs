@@ -1,7 +1,10 @@
 //! What only a [`Location`] that is a folder needs.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+
+use anyhow::Result;
 
 use crate::Location;
 use crate::format::{MANIFESTS, OBJECTS};
@@ -16,6 +19,12 @@ pub(crate) fn remove_drafts(location: &Location, is_old: impl Fn(&str) -> bool) 
             let _may_be_gone = fs::remove_file(entry.path());
         }
     }
+}
+
+/// Lets only its owner read the file at `path`, like all that `backup` writes.
+pub(crate) fn make_private(location: &Location, path: &str) -> Result<()> {
+    let Location::Folder(folder) = location else { return Ok(()) };
+    Ok(fs::set_permissions(folder.join(path), fs::Permissions::from_mode(0o600))?)
 }
 
 /// The path of `location`, if it is a folder that no backup has been begun in.

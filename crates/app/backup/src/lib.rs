@@ -11,7 +11,7 @@
 //! | `objects/NUMBER-HASH` | the operator's folder, a checkpoint's manifest, some of its frames, or a signed run of entries |
 //! | `follows/SERIES-NUMBER-SERIES` | nothing. The logs of the first series extend those of that backup |
 //! | `claims/NUMBER-AUTHORITY-NONCE` | nothing. That network is writing a backup with that number |
-//! | `given-up/NUMBER-AUTHORITY` | nothing. A restore took that backup, and gave up whatever else that network has |
+//! | `given-up/NUMBER-AUTHORITY` | nothing. A restore took that backup, and gave up the later ones of that network |
 //! | `lacking/HASH` | nothing. That object of old history was bad, so every backup reads it whole until it is sound |
 //! | `history/` | a copy of the network's history store, unless that is in this very place. See `sb_history` |
 //!

@@ -47,14 +47,11 @@ impl Listed {
     }
 }
 
-/// All the intact backups, oldest first.
-pub(crate) fn all(repository: &Repository) -> Result<Vec<Listed>> {
-    Listed::read_all(repository, &repository.manifests()?)
-}
-
 /// The operator's folder in the newest intact backup of the network with this `authority`.
 pub(crate) fn last_setup(repository: &Repository, authority: Hash) -> Result<Option<Setup>> {
-    let last = all(repository)?.into_iter().rfind(|it| it.authority == Some(authority));
+    let last = Listed::read_all(repository, &repository.manifests()?)?
+        .into_iter()
+        .rfind(|it| it.authority == Some(authority));
     last.map_or(Ok(None), |it| read_setup(repository, &it.manifest))
 }
 
