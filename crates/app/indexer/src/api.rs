@@ -447,7 +447,7 @@ pub struct Split {
     pub ids: Vec<BundleId>,
     /// The block that holds them.
     pub block: SignedHeader,
-    /// The ledger that says that they are absent.
+    /// The ledger that says that they are absent, or that has left before its parts could be read.
     pub missing_from: Name,
     /// The certificates by which the two ledgers settled the link, as far as they show them.
     pub certificates: Vec<Certificate>,

@@ -23,6 +23,7 @@ mod follower;
 mod history;
 mod holdings;
 mod inquiry;
+mod leavers;
 mod monitor;
 mod opening;
 mod order;

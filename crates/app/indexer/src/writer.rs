@@ -276,6 +276,7 @@ impl Writer<'_> {
             history::store(&database, &self.network, blocks, &transfers, &changes, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
+        crate::leavers::raise_splits(&database, &self.network, blocks)?;
         let added = blocks.iter().flat_map(parts).count() as u64;
         sales::review(&database, &self.shared.opening, added)?;
         database.commit()?;

@@ -171,6 +171,24 @@ async fn a_split_raises_one_alarm_with_its_proof_and_the_index_goes_on() {
 }
 
 #[tokio::test]
+async fn a_bundle_whose_other_ledger_leaves_without_its_part_raises_the_alarm() {
+    let (mut stage, whole, split) = (Stage::new().await, purchase(BOB), purchase(ALICE));
+    stage.gateway.chains().land(&[&whole]);
+    stage.caught_up(0).await;
+    stage.indexer = None;
+    stage.gateway.chains().network.departures.0.insert(TICKETS, sb_protocol::Departure::Left);
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+    stage.gateway.chains().seal(MONEY, &[&split], &[]);
+
+    until("it has the block", async || stage.owns(ALICE).await == [90, 0]).await;
+
+    let [Alarm::Split(alarm)] = &stage.ask(GetAlarms::default()).await.value.entries[..] else {
+        panic!("no alarm")
+    };
+    assert_eq!((&alarm.ids[..], alarm.missing_from), (&[stage.id(&split)][..], TICKETS));
+}
+
+#[tokio::test]
 async fn a_chain_that_is_replaced_by_a_shorter_or_a_longer_one_is_indexed_again() {
     let (mut stage, kept) = (Stage::new().await, payment(ALICE, 1));
     let go_back =
