@@ -1,6 +1,6 @@
 //! `superbuilder admin`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use sb_node::deploy::{self, Deployment, EvmLedger, Host, Parting, Role, Sites};
 use sb_node::{EvmOpening, NetworkFile, OperatorFolder, OwnerCharter};
 use sb_protocol::{Address, Name, NodeId, action::kind};
 
+use crate::evicting::Eviction;
 use crate::output::{note, say};
 use crate::overriding;
 use crate::status::{Operator, RECERTIFY};
@@ -75,7 +76,7 @@ enum Change {
         /// Its data centre or zone.
         site: Name,
     },
-    /// Give a group more replicas, or with `gateway` the network more gateways.
+    /// Give a group more replicas, or with `gateway` the network more gateways. A lower number takes back replicas that have yet to vote.
     Grow {
         /// The ledger or builder group.
         group: Name,
@@ -111,7 +112,7 @@ enum Change {
         /// The `charter.toml` that the owner has sent.
         charter: PathBuf,
     },
-    /// Take a ledger out of the network for good, with no bundle split. Receipts that have been fetched still verify.
+    /// Take a ledger out of the network for good. No bundle is split without --accept-data-loss. Receipts that have been fetched still verify.
     Leave(Leave),
     /// Add a builder group. It takes its share once every builder group has committed that.
     AddBuilderGroup {
@@ -148,7 +149,7 @@ enum Change {
     ///
     /// A network from before format 11 is switched while all its hosts are stopped.
     SwitchFormat {
-        /// Hosts that are down. Their nodes come back only with a program that has the format.
+        /// Hosts that are down, or other parties' ledgers with a replica down. Their nodes come back only with a program that has the format.
         #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
         without: Vec<Name>,
         /// A second bucket or folder for old history. A deployment with a history store needs one from format 10.
@@ -183,11 +184,16 @@ struct Leave {
     /// Stop once it takes no new transaction, so that receipts and blocks can still be fetched. Repeat the command without this to go on.
     #[arg(long)]
     only_close: bool,
-    // Gain: the network stops waiting for a ledger that is gone for good. Off because that ledger may not have applied its
-    // parts of the last bundles. Turn it on if it can be neither started nor overridden. Journal: journal/a-ledger-leaves.md.
-    /// Do not wait for the ledger itself. It may then lack its parts of the last bundles that were applied.
+    // Gain: the network stops waiting for a ledger that is gone for good. Off because starting the ledger is cheaper than
+    // recovering it. Turn it on if it cannot be started. Journal: journal/bugs/804-leave-split-bundles.md.
+    /// Go on though the ledger is down. If it may have bundles to finalize, it is first recovered from its archives. If only its owner could do that, they are listed.
     #[arg(long, conflicts_with = "only_close")]
     even_if_down: bool,
+    // Gain: a ledger that cannot be recovered leaves. Off because buyers may then have paid for nothing. Turn it on when
+    // the command has listed those bundles, and the ledger will never serve again. Journal: journal/bugs/804-leave-split-bundles.md.
+    /// Go on even if bundles may be split, or singles lost. The command lists them first.
+    #[arg(long, requires = "even_if_down")]
+    accept_data_loss: bool,
 }
 
 impl Leave {
@@ -303,21 +309,16 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
     let is_for_all = changes_authority || matches!(change, Change::Finish);
     let cuts_off = changes_authority || is_for_all && deployment.file().charters.under_way().is_some();
     let adds_archives = matches!(change, Change::AddArchives { .. });
+    let eviction = match change {
+        Change::Leave(Leave { ledger, even_if_down: true, accept_data_loss, .. }) => {
+            Some(Eviction { ledger, accept_data_loss })
+        }
+        _ => None,
+    };
     let sites = deployment.sites();
     if let Change::AddLedger { name, kind, issuer, ref genesis, .. } = change {
         ensure!(genesis.is_none() || kind == kind::EVM, "--genesis is only for --kind evm");
-        let issuer = match genesis {
-            Some(path) => deployment.check_issuer_in(path, issuer).await?,
-            None => Some(deployment.inherit_authority(name, issuer).await?),
-        };
-        if let Some(issuer) = issuer {
-            note!("The issuer of {name} is to be {issuer}.");
-        }
-        for creator in deployment.file().authorities.get(&name).iter().flat_map(|it| &it.revoked) {
-            note!(
-                "The creator {creator} gets no grant there: it is retired, it has none on another ledger, or a ledger is down. The issuer can give it one."
-            );
-        }
+        choose_issuer(&mut deployment, name, genesis.as_deref(), issuer).await?;
     }
     let awaited = match change {
         Change::ReplaceHost { host, address } => deployment.replace_host(host, address)?,
@@ -366,8 +367,14 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
     let is_seen_off =
         |id: NodeId| deployment.is_leaving(id) || deployment.is_postponed(id) && !id.is_gateway();
     let left = Vec::from_iter(old.into_iter().filter(|&id| !is_seen_off(id)));
+    let finishing = async {
+        match eviction {
+            Some(eviction) => eviction.finish(deployment, &operator, patience).await,
+            None => deployment.finish((!is_for_all).then_some(&awaited), patience).await,
+        }
+    };
     let finished = tokio::select! {
-        finished = deployment.finish((!is_for_all).then_some(&awaited), patience) => finished,
+        finished = finishing => finished,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted: `superbuilder admin finish` carries on")),
     };
     if finished.is_err() {
@@ -387,6 +394,28 @@ async fn make(change: Change, operator: OperatorFolder, patience: Duration) -> R
         for group in file.network.groups() {
             deploy::seed(&admin, &file, group, patience).await?;
         }
+    }
+    Ok(())
+}
+
+/// Settles the rights that the ledger `name` is to open with, and says what they are.
+async fn choose_issuer(
+    deployment: &mut Deployment,
+    name: Name,
+    genesis: Option<&Path>,
+    chosen: Option<Address>,
+) -> Result<()> {
+    let issuer = match genesis {
+        Some(path) => deployment.check_issuer_in(path, chosen).await?,
+        None => Some(deployment.inherit_authority(name, chosen).await?),
+    };
+    if let Some(issuer) = issuer {
+        note!("The issuer of {name} is to be {issuer}.");
+    }
+    for creator in deployment.file().authorities.get(&name).iter().flat_map(|it| &it.revoked) {
+        note!(
+            "The creator {creator} gets no grant there: it is retired, it has none on another ledger, or a ledger is down. The issuer can give it one."
+        );
     }
     Ok(())
 }

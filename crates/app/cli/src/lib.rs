@@ -10,6 +10,7 @@ mod check;
 mod controls;
 mod demo;
 mod drive;
+mod evicting;
 mod feed_csv;
 mod gateways;
 mod host;

@@ -32,7 +32,7 @@ pub(crate) struct Risks {
     // that has them can be brought back. Journal: journal/archives-as-nodes.md.
     /// Go on even if singles may be lost, which the command lists first. No bundle is ever lost.
     #[arg(long)]
-    accept_data_loss: bool,
+    pub(crate) accept_data_loss: bool,
     // Gain: a thief of the group's key cannot force a restore by signing a mark of a log that never was. Not measured.
     // Off because a genuine mark that is ignored can leave a bundle half applied. Turn it on only if you know that the
     // key was stolen and the archives are intact. Journal: journal/archives-as-nodes.md.

@@ -58,7 +58,7 @@ enum Command {
         #[arg(long, value_name = "HOST")]
         on: Option<Name>,
     },
-    /// Give the ledger more replicas.
+    /// Give the ledger more replicas. The number that it has takes back a change that is unfinished.
     Grow(Replicas),
     /// Give the ledger a new key. Old receipts still verify.
     ChangeKey,

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use sb_client::api::GetStatus;
 use sb_node::admin::{AdminError, Health, NodeStatus};
-use sb_node::deploy::{Deployment, Ownership, Sites};
+use sb_node::deploy::{Deployment, Ownership, Parting, Sites};
 use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{BundleId, Name, NodeId};
 
@@ -85,7 +85,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
     }
     let sites = Sites::of(&operator, &file)?;
     let only_announced = Deployment::only_announced_keys(&operator)?;
-    let only_closed = Deployment::only_closed_ledgers(&operator)?;
+    let partings = Deployment::partings(&operator)?;
     let troubles: Vec<String> = statuses
         .iter()
         .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, &file)?)))
@@ -96,8 +96,14 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
             format!("{ledger} waits for its owner to consent to the restore: run `superbuilder admin accept` on that charter")
         }))
         .chain(unretired_keys(&file, &only_announced))
-        .chain(file.network.departures.under_way().filter(|it| !only_closed.contains(it)).map(|ledger| {
-            format!("{ledger} is closed, and has yet to leave: run `superbuilder admin finish`, unless the command still runs")
+        .chain(file.network.departures.under_way().filter_map(|ledger| {
+            let command = match partings.get(&ledger) {
+                Some(Parting::Later) => return None,
+                Some(Parting::OnceSettled) => "finish".into(),
+                Some(Parting::Unasked) => format!("leave {ledger} --even-if-down"),
+                None => format!("leave {ledger}"),
+            };
+            Some(format!("{ledger} is closed, and has yet to leave: run `superbuilder admin {command}`, unless the command still runs"))
         }))
         .chain(sites.troubles())
         .chain(advice(&operator, &file, &Vec::from_iter(statuses.values().flatten())))
@@ -113,7 +119,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
                 "{group} has announced a new key, and uses it once you run `superbuilder admin change-key {group}`"
             )?;
         }
-        for ledger in only_closed {
+        for (ledger, _) in partings.iter().filter(|(_, it)| **it == Parting::Later) {
             say!("{ledger} is closed, and leaves once you run `superbuilder admin leave {ledger}`")?;
         }
         say!("{}\n{}\n", signatures(&statuses), versions(&statuses, &file))?;

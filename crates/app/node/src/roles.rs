@@ -6,13 +6,13 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use sb_builder::{BuilderConfig, BuilderLeader, BuilderState};
+use sb_builder::{BuilderConfig, BuilderLeader, BuilderState, KeptLinks};
 use sb_execution::Rulebook;
 use sb_group::{AWAITED_GAUGE, Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
 use sb_host::Host;
 use sb_ledger::engine::{Authority, EngineKind};
 use sb_ledger::{BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
-use sb_protocol::{Address, PublicKey};
+use sb_protocol::{Address, Name, PublicKey};
 use sb_replica::unfinished_work;
 
 use crate::admin::{
@@ -140,15 +140,23 @@ fn holding<P: Hosted>(mut process: P, secrets: &GroupSecrets) -> P {
 }
 
 /// The leader of a ledger or of a builder group.
-trait Governed: Leader + 'static {
+trait Governed: Leader + Sized + 'static {
     fn set_policy(_: &mut Self::Settings, _: Box<dyn Policy>) {}
 
     fn authority(_: &Self::RoleState, _: &[Address]) -> Option<Authority> {
         None
     }
+
+    fn kept_links(_: &Server<Self>, _: Name) -> Option<KeptLinks> {
+        None
+    }
 }
 
-impl Governed for BuilderLeader {}
+impl Governed for BuilderLeader {
+    fn kept_links(server: &Server<Self>, ledger: Name) -> Option<KeptLinks> {
+        Some(server.core()?.kept_links(server.store()?, ledger))
+    }
+}
 
 impl Governed for LedgerLeader {
     fn authority(state: &LedgerState, creators: &[Address]) -> Option<Authority> {
@@ -192,6 +200,10 @@ impl<L: Governed> Hosted for Server<L> {
 
     fn authority(&self, creators: &[Address]) -> Option<Authority> {
         L::authority(self.core()?, creators)
+    }
+
+    fn kept_links(&self, ledger: Name) -> Option<KeptLinks> {
+        L::kept_links(self, ledger)
     }
 
     fn lost_singles(&self, skip: usize) -> impl Iterator<Item = ListedSingle> {

@@ -36,7 +36,10 @@ use sb_group::{Configuration, SealCheck, Server, ServerConfig};
 use sb_host::{Disk, Fatal, Host};
 use sb_protocol::GroupKey;
 use sb_replica::ReplicaConfig;
-pub use state::{BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, FailedPart, LinkHistory, Opening};
+pub use state::{
+    BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, FailedPart, KeptLinks, LinkHistory, Opening,
+    UnsettledLink,
+};
 
 /// One replica of a builder group.
 pub type Builder = Server<BuilderLeader>;

@@ -5,7 +5,7 @@ use std::fs;
 
 use sb_client::{ApiError, api};
 use sb_node::deploy::Parting;
-use sb_protocol::{BundleId, Genesis, Name, Refusal, Status};
+use sb_protocol::{BundleId, Genesis, Name, NodeId, Refusal, Status};
 use sb_testkit::{assert_refused, copy};
 use tokio::task::JoinSet;
 
@@ -14,7 +14,7 @@ use crate::fleet::Fleet;
 use crate::indexer::Indexer;
 use crate::keys::{new_receipt, verifies};
 use crate::load::{Load, merchant, transaction};
-use crate::operators::open;
+use crate::operators::{open, ready};
 use crate::{ARCHIVES, BUILDER, PAYMENTS, TICKETING, eventually};
 
 const LEAVER: Name = Name::new("payments-1");
@@ -172,4 +172,68 @@ async fn a_ledger_that_is_down_leaves_only_by_consent_and_a_needed_one_never() {
     sb_node::OperatorFolder::open(&fleet.path("operator")).unwrap().seal(&mut reopened).unwrap();
     let refusal = fleet.admin().publish(fleet.node_on(0, BUILDER), &reopened).await.unwrap_err();
     assert!(refusal.to_string().contains("never opens again"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_ledger_that_dies_with_bundles_to_finalize_is_recovered_before_it_leaves() {
+    let mut fleet = with_a_second_currency().await;
+    let (client, network, replicas) = (fleet.client(), fleet.file().network.name, fleet.file().group(LEAVER));
+    let indexer = Indexer::start(&fleet, "machine-0").await;
+    let takings = async || {
+        let held = indexer.holdings(merchant(LEAVER).1).await;
+        assert_eq!(held.alarms, 0);
+        held.value.holdings.iter().find(|it| it.ledger == LEAVER).map_or(0, |it| it.amount)
+    };
+    client.send_and_wait(transaction(network, LEAVER, true)).await.unwrap();
+    let before = eventually("the index follows it", async || {
+        Some(takings().await).filter(|&it| it >= Genesis::MERCHANT_PRICE)
+    })
+    .await;
+    let report = client.send_and_wait(transaction(network, LEAVER, true)).await.unwrap();
+    assert!(matches!(report.status, Status::Applied { .. }), "{report:?}");
+    for &id in &replicas {
+        fs::remove_file(fleet.path_of(id, "node.toml")).unwrap();
+        let _may_have_been_stopped = fleet.admin().exit(id).await;
+    }
+    until_none_answers(&fleet, &replicas).await;
+
+    // It is killed once the ledger is closed, and no other command lets that go as it is.
+    fleet
+        .run_until("leave payments-1 --even-if-down", async || {
+            fleet.file().network.departures.is_closed(LEAVER)
+        })
+        .await;
+    assert_refused(fleet.run("status").await, "admin leave payments-1 --even-if-down");
+    assert_refused(fleet.run_admin("finish").await, "may lack its parts of bundles");
+    let said = fleet.try_change("leave payments-1 --even-if-down").await.unwrap();
+
+    assert!(said.contains("first recovers it from its archives"), "{said}");
+    assert!(fleet.file().network.departures.has_left(LEAVER));
+    until_indexed(&fleet, &indexer).await;
+    assert_eq!(takings().await, before + Genesis::MERCHANT_PRICE);
+    fleet.all_is_well().await;
+}
+
+async fn until_none_answers(fleet: &Fleet, nodes: &[NodeId]) {
+    let are_gone = async || fleet.admin().statuses(nodes.to_vec()).await.values().all(Result::is_err);
+    eventually("they have stopped", async || are_gone().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_ledger_that_comes_back_while_it_is_evicted_leaves_the_safe_way() {
+    let fleet = with_a_second_currency().await;
+    let replicas = fleet.file().group(LEAVER);
+    let rename = |from, to| {
+        replicas.iter().for_each(|&id| fs::rename(fleet.path_of(id, from), fleet.path_of(id, to)).unwrap())
+    };
+    rename("node.toml", "stopped.toml");
+    until_none_answers(&fleet, &replicas).await;
+    open(&fleet).await.close_ledger(LEAVER, Parting::Unasked).unwrap();
+    rename("stopped.toml", "node.toml");
+    eventually("it serves", async || (ready(&fleet, LEAVER).await == 3).then_some(())).await;
+
+    fleet.run_admin("leave payments-1").await.unwrap();
+
+    assert!(fleet.file().network.departures.has_left(LEAVER));
+    fleet.all_is_well().await;
 }

@@ -39,6 +39,7 @@ mod stale_nodes;
 mod state;
 mod strangers;
 mod syncs;
+mod unfinished;
 mod upkeep;
 
 use sb_testkit::{ARCHIVES, BUILDER, GIVE_UP, PAYMENTS, TICKETING, eventually, fleet, id, indexer, load};

@@ -1,5 +1,8 @@
 //! A ledger that belongs to another party. Each party has a directory of its own, and only [`send`] crosses between them.
 
+mod absences;
+mod wishes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -159,20 +162,27 @@ impl Owner {
                 ship.args(["-an", &format!("hosts/a{host}/."), &format!("machine-{host}")]);
                 ship.current_dir(self.path("")).status().unwrap();
                 if !self.running.contains_key(&host) {
-                    let mut boot =
-                        self.command(&format!("host machine-{host} --parent {}", std::process::id()));
-                    self.running.insert(host, boot.stderr(Stdio::null()).spawn().unwrap());
+                    self.boot(host);
                 }
             }
         }
     }
 
-    async fn lose_every_machine(&mut self) {
+    fn boot(&mut self, host: u8) {
+        let mut boot = self.command(&format!("host machine-{host} --parent {}", std::process::id()));
+        self.running.insert(host, boot.stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    async fn stop_every_machine(&mut self) {
         let (admin, replicas) = (self.admin(), self.charter().replicas);
-        let hosts = Vec::from_iter(self.running.keys().copied());
         self.running.clear();
         let are_gone = async || admin.statuses(replicas.keys().copied()).await.values().all(Result::is_err);
         eventually("the replicas have died", async || are_gone().await.then_some(())).await;
+    }
+
+    async fn lose_every_machine(&mut self) {
+        let hosts = Vec::from_iter(self.running.keys().copied());
+        self.stop_every_machine().await;
         hosts.iter().for_each(|host| fs::remove_dir_all(self.path(&format!("machine-{host}"))).unwrap());
     }
 
@@ -344,7 +354,8 @@ async fn the_operator_goes_on_without_an_owner_who_stays_away() {
     };
     eventually("it names the way on", is_stuck).await;
     fleet.run_admin("vouch builder-0 --no-disk-is-old").await.unwrap();
-    fleet.run_admin("leave parking-0 --even-if-down").await.unwrap();
+    assert_refused(fleet.run_admin("leave parking-0 --even-if-down").await, "any bundle after its cut");
+    fleet.run_admin("leave parking-0 --even-if-down --accept-data-loss").await.unwrap();
     fleet.all_is_well().await;
     fleet.pay(true).await;
 }

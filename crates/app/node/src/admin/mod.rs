@@ -5,6 +5,7 @@ mod export;
 mod reservation;
 mod rights;
 mod server;
+mod unsettled;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +14,7 @@ pub use client::{Admin, AdminError, Trap};
 pub use export::{ExportConnection, ExportJob};
 pub(crate) use reservation::RESERVED_FOR;
 pub use sb_archive::ArchiveStatus;
+pub use sb_builder::UnsettledLink;
 pub use sb_group::{KeyStatus, ListedSingle, RecoveryStatus};
 use sb_host::Point;
 use sb_protocol::{Name, NodeId};
@@ -55,6 +57,8 @@ pub enum Request {
         /// How many to pass over.
         skip: usize,
     },
+    /// Asks a builder group for the links with bundles that this ledger may not have finalized.
+    UnsettledLinks(Name),
     /// Reserves the node for some seconds, for the command that has drawn this number. Refused if another has it.
     Reserve(u64),
     /// Ends that early.
@@ -197,8 +201,15 @@ async fn write_line(stream: &mut (impl AsyncWrite + Unpin), value: &impl Seriali
 }
 
 async fn read_line<T: DeserializeOwned>(stream: &mut (impl AsyncBufRead + Unpin)) -> io::Result<T> {
+    read_long_line(stream, MAX_LINE_BYTES).await
+}
+
+async fn read_long_line<T: DeserializeOwned>(
+    stream: &mut (impl AsyncBufRead + Unpin),
+    most_bytes: u64,
+) -> io::Result<T> {
     let mut line = Vec::new();
-    if stream.take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await? == 0 {
+    if stream.take(most_bytes).read_until(b'\n', &mut line).await? == 0 {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
     Ok(serde_json::from_slice(&line)?)

@@ -72,6 +72,10 @@ impl<P: Hosted> AdminServer<P> {
                 let page = self.remote.call(move |process, _| first_page(process.lost_singles(skip)));
                 return write_line(&mut stream, &Ok::<_, String>(page.await)).await;
             }
+            Request::UnsettledLinks(ledger) => {
+                let kept = self.remote.call(move |process, _| process.kept_links(ledger)).await;
+                return super::unsettled::serve(stream, kept).await;
+            }
             Request::Authority(creators) => {
                 let authority = self.remote.call(move |process, _| process.authority(&creators)).await;
                 return write_line(&mut stream, &authority.ok_or("it cannot tell now")).await;

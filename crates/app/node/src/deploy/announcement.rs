@@ -34,7 +34,7 @@ impl Deployment {
     ) -> Result<Vec<NodeId>> {
         self.check_name_is_free(name)?;
         ensure!(self.file.announcement.is_none(), "another builder group is being added: finish that first");
-        if let Some(id) = self.silent.iter().find(|id| Some(id.group) != self.file.new_ledger()) {
+        if let Some(id) = self.missed().find(|id| Some(id.group) != self.file.new_ledger()) {
             bail!("every node must be up to learn of a new builder group, and {id} does not answer");
         }
         let from_expiry_s = self.latest_expiry_s()?.saturating_add(notice_s);
@@ -98,6 +98,11 @@ impl Deployment {
         let new = self.file.new_builder()?;
         if self.file.founding.contains(&new) {
             return Some(format!("every replica of {new} to be ready"));
+        }
+        // With a second builder group, there are no more rounds.
+        let ends_rounds = self.file.round_ms > 0 && self.file.network.builders.len() == 2;
+        if let Some(frail) = self.first_frail(self.file.network.groups()).filter(|_| ends_rounds) {
+            return Some(format!("{frail} to be able to learn that rounds end: {}", self.way_on(frail)));
         }
         let unaware = self.file.network.builders.iter().find(|group| !self.has_committed(group.name))?;
         Some(format!("{} to commit the share of {new}", unaware.name))

@@ -175,24 +175,18 @@ impl Deployment {
         Ok(added)
     }
 
-    /// What can be done about a group that does not serve.
-    pub(super) fn way_on(&self, group: Name) -> &'static str {
-        if self.file.founding.contains(&group) {
-            "start its replicas, or withdraw it"
-        } else if self.file.is_owned(group) {
-            "have its owner start, override or restore it"
-        } else if self.file.archives.named(group).is_some() {
-            "start its other archives, or vouch for them"
-        } else {
-            "start its replicas on their own disks, or override it"
-        }
-    }
-
-    /// Brings `group`, or the gateways, up to `replicas` nodes.
+    /// Brings `group`, or the gateways, up to `replicas` nodes. With fewer, it takes back replicas that have yet to vote.
     pub fn add_replicas(&mut self, group: Name, replicas: u16, hosts: &[Name]) -> Result<Vec<NodeId>> {
         ensure!(self.role(group)? != Role::Archive, "a set of archives keeps its size");
         self.check_runs(group)?;
         let present = self.staying(group).len();
+        let newcomers = self.staying(group).into_iter().rev().filter(|id| self.file.starting.contains(id));
+        let surplus = Vec::from_iter(newcomers.take(present.saturating_sub(replicas.into())));
+        if !surplus.is_empty() && present - surplus.len() == usize::from(replicas) {
+            surplus.iter().try_for_each(|&id| self.check_spared(id))?;
+            surplus.into_iter().for_each(|id| self.begin_leaving(id));
+            return self.save().map(|()| self.staying(group));
+        }
         ensure!(usize::from(replicas) > present, "{group} has {present} replicas already");
         let count = usize::from(replicas) - present;
         let added = self.keeping_spread(group, hosts, |it| it.grow_in_service(group, count, hosts))?;

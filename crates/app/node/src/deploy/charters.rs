@@ -4,6 +4,8 @@
 //! A node that misses the change is cut off, and gets no second chance over the network: whoever has the old authority's key
 //! could pose as it. Journal: journal/keys-that-change.md.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
 use sb_protocol::{CharterStep, Name, NodeId};
 
@@ -17,10 +19,7 @@ impl Deployment {
     /// Announces a new charter for [`Deployment::finish`], unless one is under way. Every node must answer, except those on
     /// the hosts, or of the other parties' ledgers, `without`.
     pub fn change_authority(&mut self, without: &[Name]) -> Result<()> {
-        without
-            .iter()
-            .filter(|&&it| !self.file.is_owned(it))
-            .try_for_each(|&name| self.host(name).map(drop))?;
+        self.check_excusable(without)?;
         if self.file.charters.under_way().is_some() {
             tracing::info!("a change of the authority is under way, and this command finishes that");
             self.estate.excused.extend(without);
@@ -28,8 +27,11 @@ impl Deployment {
         }
         self.check_keys_can_change()?;
         self.check_all_have_hosts(&self.file.members())?;
+        let is_awaited = |id: &NodeId| {
+            self.standing(id.group).stays() && !(self.file.is_owned(id.group) && without.contains(&id.group))
+        };
         ensure!(
-            self.file.founding.is_empty() && self.file.starting.is_empty(),
+            self.file.founding.is_empty() && !self.file.starting.iter().any(is_awaited),
             "another change is under way: run `superbuilder admin finish` first"
         );
         self.estate.excused = without.iter().copied().collect();
@@ -40,14 +42,15 @@ impl Deployment {
         self.save_revision()
     }
 
-    fn first_unexcused(&self) -> Option<NodeId> {
-        let is_excused = |id| self.whereabouts(id).is_some_and(|it| self.estate.excused.contains(&it));
-        self.silent.iter().copied().find(|&id| !is_excused(id))
+    /// The owners' ledgers that the change which is under way goes on without.
+    pub(super) fn excused_ledgers(&self) -> BTreeSet<Name> {
+        let excused = self.estate.excused.iter().copied().filter(|&it| self.file.is_owned(it));
+        excused.filter(|_| self.file.charters.under_way().is_some()).collect()
     }
 
-    /// The name by which the operator can excuse `id`: its host's or, if it is another party's, its ledger's.
-    fn whereabouts(&self, id: NodeId) -> Option<Name> {
-        self.host_of(id).map(|host| host.name).or(self.file.is_owned(id.group).then_some(id.group))
+    fn first_unexcused(&self) -> Option<NodeId> {
+        let is_excused = |id| self.whereabouts(id).is_some_and(|it| self.estate.excused.contains(&it));
+        self.missed().find(|&id| !is_excused(id))
     }
 
     fn way_round(&self, id: NodeId) -> String {
@@ -64,9 +67,10 @@ impl Deployment {
         let uncertified =
             if step == CharterStep::Used { self.hand_out_certificates(admin).await? } else { None };
         let silent = self.first_unexcused().map(|id| format!("{id} to answer: {}", self.way_round(id)));
-        let frail = self.first_frail_group().map(|group| format!("{group} to have a ready majority"));
+        let frail =
+            self.first_frail(self.file.groups()).map(|group| format!("{group} to have a ready majority"));
         // Its group may need it until it has been removed, and it gets no new certificate.
-        let leaving = self.estate.leaving.keys().next().map(|id| format!("{id} to be removed"));
+        let leaving = self.first_leaving().map(|id| format!("{id} to be removed"));
         if let Some(awaited) = uncertified.or(silent).or(frail).or(leaving) {
             return Ok(Some(awaited));
         }

@@ -1,6 +1,6 @@
 //! Seeing a ledger out of the network, by the two steps of a [`Departure`]. Journal: journal/a-ledger-leaves.md.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -21,7 +21,7 @@ pub enum Parting {
     Later,
     /// Once every block that has a transaction is finalized and archived.
     OnceSettled,
-    /// Once the builder groups are done with it. It is not asked, so it may lack its last parts.
+    /// The same if it serves. Otherwise once it is known to lack no part of a bundle, or by [`Deployment::evict`].
     Unasked,
 }
 
@@ -74,15 +74,9 @@ impl Deployment {
         Ok(())
     }
 
-    /// The ledgers of `operator` that are to stay closed for now.
-    pub fn only_closed_ledgers(operator: &OperatorFolder) -> Result<BTreeSet<Name>> {
-        let partings = Self::read_estate(operator)?.partings.into_iter();
-        Ok(partings.filter(|(_, it)| *it == Parting::Later).map(|(ledger, _)| ledger).collect())
-    }
-
-    /// Whether `group` is to leave without being asked. Nothing that its replicas say can then hold that up.
-    pub(super) fn is_evicted(&self, group: Name) -> bool {
-        self.estate.partings.get(&group) == Some(&Parting::Unasked)
+    /// How each closed ledger of `operator` is to leave.
+    pub fn partings(operator: &OperatorFolder) -> Result<BTreeMap<Name, Parting>> {
+        Ok(Self::read_estate(operator)?.partings)
     }
 
     /// Has one closed ledger leave, if any is due. Otherwise returns what there is to wait for, for a ledger with which the
@@ -95,29 +89,41 @@ impl Deployment {
         let mut awaited = None;
         for (ledger, parting) in self.estate.partings.clone() {
             let mut lacking = self.builders_await(admin, ledger).await;
-            if lacking.is_none() && parting == Parting::OnceSettled {
-                lacking = self.last_blocks_await(admin, ledger).await;
+            let is_due = lacking.is_none()
+                && match parting {
+                    Parting::Later => false,
+                    Parting::OnceSettled => {
+                        lacking = self.last_blocks_await(admin, ledger).await;
+                        lacking.is_none()
+                    }
+                    Parting::Unasked => self.leaves_nothing_behind(admin, ledger).await,
+                };
+            if is_due {
+                return self.remove_leaver(ledger).map(|()| None);
             }
-            if lacking.is_some() || parting == Parting::Later {
-                awaited = awaited.or(lacking.filter(|_| is_concerned(&ledger)));
-                continue;
-            }
-            tracing::info!("{ledger} has left");
-            // So they are sent the file that revokes them, and their hosts stop them.
-            let nodes = self.file.nodes.iter().filter(|(id, _)| id.group == ledger);
-            self.estate.leaving.extend(nodes.map(|(&id, endpoint)| (id, endpoint.clone())));
-            self.disband(ledger);
-            self.file.network.departures.0.insert(ledger, Departure::Left);
-            return self.save_revision().map(|()| None);
+            awaited = awaited.or(lacking.filter(|_| is_concerned(&ledger)));
         }
         Ok(awaited)
     }
 
+    pub(super) fn remove_leaver(&mut self, ledger: Name) -> Result<()> {
+        tracing::info!("{ledger} has left");
+        // So they are sent the file that revokes them, and their hosts stop them.
+        let nodes = self.file.nodes.iter().filter(|(id, _)| id.group == ledger);
+        self.estate.leaving.extend(nodes.map(|(&id, endpoint)| (id, endpoint.clone())));
+        self.disband(ledger);
+        self.file.network.departures.0.insert(ledger, Departure::Left);
+        self.save_revision()
+    }
+
+    pub(super) fn serving_builders(&self) -> impl Iterator<Item = Name> {
+        self.file.network.builders.iter().map(|it| it.name).filter(|it| !self.file.founding.contains(it))
+    }
+
     /// What keeps a builder group from being done with `ledger` for good, even if it then loses its disks.
-    async fn builders_await(&self, admin: &Admin, ledger: Name) -> Option<String> {
+    pub(super) async fn builders_await(&self, admin: &Admin, ledger: Name) -> Option<String> {
         let gauge = format!("{UNFINISHED_GAUGE}{{ledger=\"{ledger}\"}}");
-        let builders = self.file.network.builders.iter().map(|it| it.name);
-        for group in builders.filter(|it| !self.file.founding.contains(it)) {
+        for group in self.serving_builders() {
             if self.leader(group).and_then(|it| it.role.gauges.get(&gauge)) != Some(&0.0) {
                 return Some(format!("{group} to end the bundles that it has saved for {ledger}"));
             }
@@ -136,7 +142,7 @@ impl Deployment {
 
     /// Call it once the builder groups are done with `ledger`. No vote or single is then in a block beyond the one that is
     /// open, so it is enough that the same leader seals two more, and has no open link left.
-    async fn last_blocks_await(&self, admin: &Admin, ledger: Name) -> Option<String> {
+    pub(super) async fn last_blocks_await(&self, admin: &Admin, ledger: Name) -> Option<String> {
         let awaited = format!("{ledger} to finalize and archive its last blocks");
         let Some(leader) = self.leader(ledger).filter(|_| self.has_committed(ledger)) else {
             return Some(format!("{ledger} to have a leader: {}", self.way_on(ledger)));

@@ -1,19 +1,35 @@
 //! Making the running nodes match the operator's network file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use sb_protocol::{Name, NodeId};
 use tokio::task::JoinSet;
 
-use super::{Deployment, ELECTION_PATIENCE, EditedMeanwhile, UNREADY_PATIENCE, ask, leaders, persist};
+use super::standing::GroupStanding;
+use super::{
+    Deployment, ELECTION_PATIENCE, EditedMeanwhile, Parting, UNREADY_PATIENCE, Unsettled, ask, leaders,
+    persist,
+};
 use crate::admin::{Admin, AdminError, Operation, Standing};
 use crate::{NetworkFile, operator::SAVED_NETWORK};
 
-/// Whether a command that waits `only` for these nodes, or else for all, waits for `group`.
-fn is_concerned(only: Option<&[NodeId]>, group: Name) -> bool {
-    only.is_none_or(|nodes| nodes.iter().any(|id| id.group == group))
+/// The groups whose changes a command sees through.
+enum Concern<'a> {
+    /// Those of these nodes.
+    Only(&'a [NodeId]),
+    /// All but the owners' ledgers that a change of the authority goes on without.
+    AllBut(BTreeSet<Name>),
+}
+
+impl Concern<'_> {
+    fn includes(&self, group: Name) -> bool {
+        match self {
+            Self::Only(nodes) => nodes.iter().any(|id| id.group == group),
+            Self::AllBut(excused) => !excused.contains(&group),
+        }
+    }
 }
 
 impl Deployment {
@@ -24,16 +40,16 @@ impl Deployment {
         self.check_all_can_switch_rounds()?;
         self.save()?;
         self.lock = None;
-        let is_recovering = |group| self.file.owners.get(&group).is_some_and(|it| it.recovers_on.is_some());
-        let size_of = |group| if is_recovering(group) { 1 } else { self.staying(group).len() };
-        let sizes = BTreeMap::from_iter(nodes.into_iter().flatten().map(|id| (id.group, size_of(id.group))));
+        let sizes =
+            BTreeMap::from_iter(nodes.into_iter().flatten().map(|id| (id.group, self.least_size(id.group))));
+        let concern = nodes.map_or_else(|| Concern::AllBut(self.excused_ledgers()), Concern::Only);
         let (mut silent, mut last_busy) = (Vec::new(), Instant::now());
         let finished = persist(patience, async || {
             let mut turn = Self::take_turn(self.operator.clone())?;
             turn.check_not_undone(&sizes)?;
             turn.survey().await?;
-            silent = turn.silent.iter().copied().collect();
-            let awaited = match turn.take_step(nodes).await {
+            silent = turn.missed().collect();
+            let awaited = match turn.take_step(&concern).await {
                 Err(error) if error.is::<EditedMeanwhile>() => Some("an edit by hand to be read".into()),
                 awaited => awaited?,
             };
@@ -41,22 +57,43 @@ impl Deployment {
                 last_busy = Instant::now();
                 return Ok(awaited);
             }
-            let mut sets = turn.file.archives.0.iter().filter(|set| is_concerned(nodes, set.name));
+            let is_evicted = |&it: &Name| concern.includes(it) && turn.standing(it) == GroupStanding::Evicted;
+            if let Some(ledger) = turn.file.network.groups().find(is_evicted) {
+                // One that serves gets the time to seal its last blocks.
+                let time = UNREADY_PATIENCE + Duration::from_millis(6 * turn.file.network.slot_ms);
+                ensure!(turn.is_led(ledger) && last_busy.elapsed() < time, Unsettled(ledger));
+                return Ok(Some(format!("{ledger} to finalize and archive its last blocks")));
+            }
+            let mut sets = turn.file.archives.0.iter().filter(|set| concern.includes(set.name));
             let Some(awaited) = sets.find_map(|set| turn.stranded_archive(set)) else { return Ok(None) };
             ensure!(last_busy.elapsed() < UNREADY_PATIENCE, "gave up waiting for {awaited}");
             Ok(Some(awaited))
         });
-        finished
-            .await
-            .context("the change is recorded, and `superbuilder admin finish` carries on with it")?;
-        Ok(silent)
+        match finished.await {
+            Ok(()) => Ok(silent),
+            Err(error) if error.is::<Unsettled>() => Err(error),
+            Err(error) => {
+                Err(error
+                    .context("the change is recorded, and `superbuilder admin finish` carries on with it"))
+            }
+        }
+    }
+
+    /// How many replicas `group` is to have at least, once the changes that are under way are done.
+    fn least_size(&self, group: Name) -> usize {
+        let is_recovering = self.file.owners.get(&group).is_some_and(|it| it.recovers_on.is_some());
+        match self.estate.partings.get(&group) {
+            Some(Parting::OnceSettled | Parting::Unasked) => 0,
+            Some(Parting::Later) | None if is_recovering => self.staying(group).len().min(1),
+            Some(Parting::Later) | None => self.staying(group).len(),
+        }
     }
 
     /// A group that missed the start or the end of rounds would take no bundles until it was told.
     fn check_all_can_switch_rounds(&self) -> Result<()> {
         let saved = NetworkFile::load(&self.operator.path().join(SAVED_NETWORK))?;
         let is_switch = (saved.round_ms == 0) != (self.file.round_ms == 0);
-        match self.file.network.groups().find(|&group| is_switch && !self.has_majority(group, None)) {
+        match self.first_frail(self.file.network.groups()).filter(|_| is_switch) {
             Some(group) => bail!(
                 "most nodes of {group} must be ready to turn rounds on or off: start them, or undo the edit"
             ),
@@ -112,8 +149,9 @@ impl Deployment {
     }
 
     /// Returns what there is still to wait for.
-    async fn take_step(&mut self, only: Option<&[NodeId]>) -> Result<Option<String>> {
-        let is_concerned = |group: &Name| is_concerned(only, *group);
+    async fn take_step(&mut self, concern: &Concern<'_>) -> Result<Option<String>> {
+        let only = if let Concern::Only(nodes) = *concern { Some(nodes) } else { None };
+        let is_concerned = |group: &Name| concern.includes(*group);
         let (admin, revision) = (self.admin()?, self.file.network.revision);
         // The file may have been edited since the last turn.
         if !self.estate.issued.contains(&self.file.revision().digest)
@@ -124,10 +162,7 @@ impl Deployment {
         if self.conclude_overrides()? || self.replace_postponed()? {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
-        if self.estate.is_held_back && self.may_release(&admin).await {
-            self.estate.is_held_back = false;
-            self.save()?;
-        }
+        self.release_if_archived(&admin).await?;
         if self.see_off(&admin).await? {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
@@ -140,7 +175,7 @@ impl Deployment {
             return Ok(Some(awaited));
         }
         self.note_commits()?;
-        self.follow_owners(&admin).await?;
+        let owner_awaits = self.follow_owners(&admin, is_concerned).await?;
         if self.file.network.revision != revision {
             return Ok(Some(format!("the nodes to take revision {}", self.file.network.revision)));
         }
@@ -171,19 +206,14 @@ impl Deployment {
             return Ok(Some(format!("the nodes to take revision {}", revision + 1)));
         }
         let mut gateways = only.into_iter().flatten().filter(|id| id.is_gateway());
-        let unkeyed =
-            unkeyed.into_iter().find_map(|(id, awaited)| is_concerned(&id.group).then_some(awaited));
+        let is_awaited = |group: Name| is_concerned(&group) && self.standing(group).stays();
+        let unkeyed = unkeyed.into_iter().find_map(|(id, awaited)| is_awaited(id.group).then_some(awaited));
         let mut awaited =
             unkeyed.or(departure_awaits).or(key_awaits).or(gateways.find_map(|&id| self.to_start(id)));
         for set in self.file.archives.0.iter().filter(|set| is_concerned(&set.name)) {
             awaited = awaited.or(self.fill_archives(&admin, set).await);
         }
-        for group in self
-            .file
-            .network
-            .groups()
-            .filter(|&it| is_concerned(&it) && Some(it) != kept_out && !self.is_evicted(it))
-        {
+        for group in self.file.network.groups().filter(|&it| is_awaited(it) && Some(it) != kept_out) {
             awaited = awaited.or(self.change_members(&admin, group).await);
         }
         if let Some(new) = self.file.new_builder().filter(is_concerned) {
@@ -191,7 +221,20 @@ impl Deployment {
             awaited = awaited.or(self.announcement_awaits()).or(Some(otherwise));
         }
         // Last, so that a ledger which must be withdrawn holds up no other change.
-        awaited.map(Ok).or(why.filter(|_| kept_out.is_some_and(|it| is_concerned(&it)))).transpose()
+        awaited
+            .or(owner_awaits)
+            .map(Ok)
+            .or(why.filter(|_| kept_out.is_some_and(|it| is_concerned(&it))))
+            .transpose()
+    }
+
+    /// Lets a revision that is held back go to all nodes, if it may.
+    pub(super) async fn release_if_archived(&mut self, admin: &Admin) -> Result<()> {
+        if self.estate.is_held_back && self.may_release(admin).await {
+            self.estate.is_held_back = false;
+            self.save()?;
+        }
+        Ok(())
     }
 
     /// Has the groups remove the replicas that are leaving, and then revokes those. A group that has stopped
@@ -235,11 +278,14 @@ impl Deployment {
         self.save().map(|()| true)
     }
 
-    /// Gives the file to the nodes that lack it, and waits for the leaders to commit it. Another party's ledger holds up
-    /// only a command that `is_concerned` with it.
-    async fn spread_revision(&self, admin: &Admin, is_concerned: impl Fn(&Name) -> bool) -> Option<String> {
+    /// Gives the file to the nodes that lack it, and waits for the leaders of the groups that must commit it.
+    pub(super) async fn spread_revision(
+        &self,
+        admin: &Admin,
+        is_concerned: impl Fn(&Name) -> bool,
+    ) -> Option<String> {
         let revision = self.file.network.revision;
-        let is_awaited = |group: &Name| !self.file.is_owned(*group) || is_concerned(group);
+        let is_awaited = |group: &Name| self.standing(*group).must_commit(is_concerned(group));
         let behind = self.answers.iter().filter(|status| status.revision != revision);
         let (behind, unawaited): (Vec<NodeId>, _) =
             behind.map(|status| status.id).partition(|id| is_awaited(&id.group));

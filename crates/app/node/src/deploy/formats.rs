@@ -9,13 +9,13 @@ use crate::OperatorFolder;
 
 impl Deployment {
     /// Names this program's newest format in the next revision, for [`Deployment::finish`]. Every node must run a
-    /// program that has it, except those on the hosts `without` that do not answer. The same revision names
+    /// program that has it, except those on the hosts, or of the other parties' ledgers, `without` that do not answer. The same revision names
     /// any `mirror` of the history store.
     ///
     /// A node may yet be started with an older program before it hears of the switch. It stops when it does.
     pub fn switch_format(&mut self, without: &[Name], mirror: Option<String>) -> Result<()> {
         let number = Format::newest().number;
-        without.iter().try_for_each(|&name| self.host(name).map(drop))?;
+        self.check_excusable(without)?;
         if self.file.format_number() == number {
             let named = self.file.history.as_ref().and_then(|it| it.mirror.clone());
             ensure!(
@@ -26,7 +26,7 @@ impl Deployment {
             return Ok(());
         }
         ensure!(
-            self.estate.leaving.is_empty() && !self.estate.is_held_back,
+            self.first_leaving().is_none() && !self.estate.is_held_back,
             "another change is under way: run `superbuilder admin finish` first"
         );
         let mut old = self.answers.iter().filter(|status| status.newest_format < number);
@@ -38,16 +38,19 @@ impl Deployment {
                 first.id
             );
         }
-        let is_excused = |id| self.host_of(id).is_some_and(|host| without.contains(&host.name));
-        if let Some(&id) = self.silent.iter().find(|&&id| !is_excused(id)) {
-            let way_round = self.host_of(id).map(|host| format!(", or give `--without {}`", host.name));
+        let is_excused = |id| self.whereabouts(id).is_some_and(|it| without.contains(&it));
+        if let Some(id) = self.missed().find(|&id| !is_excused(id)) {
+            let way_round = self.whereabouts(id).map(|name| format!(", or give `--without {name}`"));
             bail!(
                 "{id} does not answer, so its program may lack format {number}: start it{}",
                 way_round.unwrap_or_default()
             );
         }
         // Nodes that only the operator cannot reach may be part of a majority, and would stop.
-        let is_frail = |&group: &Name| group != NodeId::GATEWAYS && !self.has_majority(group, None);
+        let is_needed =
+            |group| self.standing(group).stays() && !(self.file.is_owned(group) && without.contains(&group));
+        let is_frail =
+            |&group: &Name| group != NodeId::GATEWAYS && is_needed(group) && !self.has_majority(group, None);
         if let Some(group) = self.file.groups().find(is_frail) {
             bail!("most nodes of {group} must be ready for a switch");
         }

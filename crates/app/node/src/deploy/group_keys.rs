@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach};
 
+use super::standing::GroupStanding;
 use super::{Deployment, Host};
 use crate::OperatorFolder;
 use crate::admin::{Admin, NodeStatus};
@@ -59,13 +60,15 @@ impl Deployment {
         Ok(Self::read_estate(operator)?.only_announced)
     }
 
-    /// Refuses unless every group and every set of archives can learn of a new key now.
+    /// Refuses unless every group and every set of archives that must learn of a new key can do so now.
     pub(super) fn check_keys_can_change(&self) -> Result<()> {
         ensure!(
-            self.estate.leaving.is_empty() && self.estate.overriding.is_empty() && !self.estate.is_held_back,
+            self.first_leaving().is_none()
+                && !self.estate.overriding.keys().any(|&it| self.standing(it).must_hear_first())
+                && !self.estate.is_held_back,
             "another change is under way: run `superbuilder admin finish` first"
         );
-        match self.first_frail_group() {
+        match self.first_frail(self.file.groups()) {
             Some(group) => {
                 bail!("{group} has no ready majority, and must learn of the new key: {}", self.way_on(group))
             }
@@ -83,10 +86,9 @@ impl Deployment {
         }
     }
 
-    pub(super) fn first_frail_group(&self) -> Option<Name> {
-        let mut groups =
-            self.file.groups().filter(|it| *it != NodeId::GATEWAYS && !self.file.founding.contains(it));
-        groups.find(|&group| !self.has_majority(group, None))
+    /// A node that is still being removed, and that a change of keys must wait for. An absent owner's could never be.
+    pub(super) fn first_leaving(&self) -> Option<NodeId> {
+        self.estate.leaving.keys().copied().find(|id| self.standing(id.group) != GroupStanding::Absent)
     }
 
     /// Gives the replicas that answer the secrets which they lack. Returns what to wait for of each.
@@ -127,7 +129,7 @@ impl Deployment {
     ) -> Result<Option<String>> {
         let (changes, mut awaited) = (self.file.network.key_changes.clone(), None);
         for (group, change) in changes.under_way() {
-            if self.estate.only_announced.contains(&group) || self.file.network.departures.has_left(group) {
+            if self.estate.only_announced.contains(&group) || !self.standing(group).stays() {
                 continue;
             } else if let Some(lacking) = self.step_awaits(admin, group, change).await {
                 awaited = awaited.or(Some(lacking).filter(|_| is_concerned(&group)));
@@ -152,8 +154,11 @@ impl Deployment {
             let is_archived = self.has_archived(admin, group).await;
             return (!is_archived).then(|| format!("{group} to commit and archive the use of its new key"));
         }
-        let mut in_service = self.file.network.groups().filter(|it| !self.file.founding.contains(it));
-        if let Some(unaware) = in_service.find(|&it| !self.has_committed(it)).or(self.first_frail_group()) {
+        let mut needed =
+            self.file.network.groups().filter(|&it| it == group || self.standing(it).must_hear_first());
+        if let Some(unaware) =
+            needed.find(|&it| !self.has_committed(it)).or(self.first_frail(self.file.groups()))
+        {
             return Some(format!("{unaware} to learn of the new key of {group}: {}", self.way_on(unaware)));
         }
         let lacking = self.answers.iter().find(|it| it.id.group == group && !holds(it, change.key))?;

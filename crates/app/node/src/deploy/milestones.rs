@@ -67,13 +67,14 @@ impl Deployment {
         let is_led = |it: &NodeStatus| {
             it.role.replica.as_ref().is_some_and(|it| it.leader.is_some() && it.standing == Standing::Good)
         };
-        let ready = |group| self.answers.iter().filter(move |it| it.id.group == group && is_led(it));
+        let believed = || self.answers.iter().filter(|it| self.standing(it.id.group).is_believed());
+        let ready = |group| believed().filter(move |it| it.id.group == group && is_led(it));
         let logged = |group| ready(group).filter_map(|it| Some(it.role.committed?.number)).max();
         for (&group, &before) in committed {
             // A leader commits its host's file before it serves.
             let now = ready(group).filter_map(|it| Some(it.revision.max(it.role.committed?.number))).max();
             let Some(now) = now.filter(|&now| now < before) else { continue };
-            for (&other, revisions) in changed {
+            for (&other, revisions) in changed.iter().filter(|(it, _)| self.standing(**it).is_believed()) {
                 let last = revisions.range(now + 1..=before).next_back();
                 if let Some(lost) = last.filter(|&&it| logged(other) < Some(it)) {
                     bail!(
@@ -85,10 +86,7 @@ impl Deployment {
             }
         }
         let heard_by = |gateways| {
-            let nodes = self
-                .answers
-                .iter()
-                .filter(|status| status.id.is_gateway() == gateways && !self.file.is_owned(status.id.group));
+            let nodes = believed().filter(|status| status.id.is_gateway() == gateways);
             nodes.map(|it| it.revision.max(it.role.committed.map_or(0, |it| it.number))).max()
         };
         // A gateway would pass the file on to the replicas of its host.

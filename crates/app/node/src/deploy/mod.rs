@@ -22,6 +22,7 @@ mod charters;
 mod departures;
 mod description;
 mod edits;
+mod evictions;
 mod finish;
 mod folders;
 mod formats;
@@ -38,6 +39,7 @@ mod settings;
 mod setup;
 mod shape;
 mod sites;
+mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -48,12 +50,13 @@ use anyhow::{Context, Result, bail, ensure};
 pub use archives::seed;
 pub use departures::Parting;
 pub use description::{Description, Host, HostSettings, OpenPort, Role};
+pub use evictions::{BundlesAtRisk, Unsettled};
 pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use milestones::Milestones;
 use overrides::Intent;
 pub use overrides::Override;
 pub use ownership::{LedgerDescription, Ownership};
-pub use recovery::{LostSingles, Singles};
+pub use recovery::{LostSingles, RecoveryRefused, Singles};
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};
 pub use setup::{Renewed, Setup};
@@ -246,12 +249,12 @@ impl Deployment {
     /// Asks the nodes how they are doing, and refuses to go on if any knows a file that this folder does not,
     /// or if they have been put back to a time that it cannot bring them forward from.
     /// Those that are leaving may be a thief's, and are not asked, unless an override has chosen them.
-    /// Nor is a file believed that the operator has not sealed, or that another party shows.
+    /// Nor is a file believed that the operator has not sealed, or that a group shows whose word does not count.
     async fn survey(&mut self) -> Result<()> {
         let own = self.file.revision();
         (self.silent, self.answers) = Default::default();
         let mut asked = self.file.members();
-        asked.retain(|&id| (!self.is_leaving(id) || self.is_chosen(id)) && !self.is_evicted(id.group));
+        asked.retain(|&id| !self.is_leaving(id) || self.is_chosen(id));
         for (id, status) in self.admin()?.statuses(asked).await {
             let Ok(status) = status else {
                 self.silent.insert(id);
@@ -261,7 +264,7 @@ impl Deployment {
             let ahead = Some(status.file).filter(|it| it.number > own.number);
             let mut unknown = committed.into_iter().chain(ahead);
             if let Some(Revision { number, .. }) =
-                unknown.find(|&it| !self.file.is_owned(id.group) && self.file.has_sealed(it))
+                unknown.find(|&it| self.standing(id.group).is_believed() && self.file.has_sealed(it))
             {
                 let path = self.operator.network_file();
                 bail!(
@@ -277,6 +280,15 @@ impl Deployment {
             }
         }
         self.check_not_put_back()
+    }
+
+    /// Takes the folder and asks the nodes again, if this command has let go of it.
+    async fn resume(&mut self) -> Result<()> {
+        if self.lock.is_none() {
+            *self = Self::take_turn(self.operator.clone())?;
+            self.survey().await?;
+        }
+        Ok(())
     }
 
     fn leader(&self, group: Name) -> Option<&NodeStatus> {

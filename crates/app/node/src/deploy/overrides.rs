@@ -55,6 +55,7 @@ impl Deployment {
         self.check_runs(group)?;
         let is_given_out = self.estate.numbers.get(&group).is_some_and(|&count| chosen.number < count);
         ensure!(self.file.is_replica(chosen) && is_given_out, "there is no replica {chosen}");
+        self.await_release(group, patience).await?;
         let has_recovered = !self.is_led(group) && {
             self.begin_override(request).await?;
             // Other groups can be recovered at the same time.
@@ -63,8 +64,7 @@ impl Deployment {
         };
         persist(patience, async || {
             self.lock = None;
-            *self = Self::take_turn(self.operator.clone())?;
-            self.survey().await?;
+            self.resume().await?;
             self.conclude_overrides()?;
             let is_open = self.estate.overriding.contains_key(&group);
             let must_wait = if self.leader(group).is_some() {
@@ -83,6 +83,28 @@ impl Deployment {
         is_led(self.answers.iter().filter(|status| status.id.group == group))
     }
 
+    /// A recovery needs the newest file, so this does what [`Deployment::finish`] would for a revision that is held back.
+    async fn await_release(&mut self, group: Name, patience: Duration) -> Result<()> {
+        persist(patience, async || {
+            self.resume().await?;
+            if !self.estate.is_held_back || self.is_led(group) || group == self.first_builder() {
+                return Ok(None);
+            }
+            self.check_recoverable(group)?;
+            // It may have been edited by hand.
+            self.save()?;
+            let admin = self.admin()?;
+            self.release_if_archived(&admin).await?;
+            if !self.estate.is_held_back {
+                return Ok(None);
+            }
+            let awaited = self.spread_revision(&admin, |_| false).await;
+            self.lock = None;
+            Ok(awaited)
+        })
+        .await
+    }
+
     /// Says whether the chosen replica has taken the file.
     async fn begin_override(&mut self, request: Override<'_>) -> Result<bool> {
         let chosen @ NodeId { group, .. } = request.chosen;
@@ -92,6 +114,13 @@ impl Deployment {
              `superbuilder admin override {group} --on HOST`"
         );
         self.check_recoverable(group)?;
+        let first = self.first_builder();
+        // It cannot commit a revision that is held back until it is recovered. The chosen replica starts on that, and so do the archives.
+        self.estate.is_held_back &= group != first;
+        ensure!(
+            !self.estate.is_held_back,
+            "{first} has yet to commit a new group's place: repeat this command"
+        );
         self.note_intent(request);
         self.save()?;
         // The recovery must know every archive and gateway, and they must let the chosen replica in.
@@ -125,14 +154,29 @@ impl Deployment {
             return Ok(present);
         }
         ensure!(!self.is_led(group), "{group} has a leader, and needs no override");
+        ensure!(!self.file.founding.contains(&group), "{group} is still being founded: finish that first");
+        self.add_replica_for_override(group, host)
+    }
+
+    pub(super) fn add_replica_for_override(&mut self, group: Name, host: Name) -> Result<NodeId> {
         self.check_recoverable(group)?;
         // They get every file first, so the survey has then shown that this folder knows every number in use.
         let set = self.file.archives.serving(group).expect("that has just been checked").name;
         ensure!(self.has_majority(set, None), "{set} has no ready majority: start its archives first");
-        let added = self.grow(group, 1, &[host])?;
-        // No replica is left to commit a file that is held back. The new one starts on it, and so do the archives.
-        self.estate.is_held_back &= group != self.first_builder();
-        self.save_revision().map(|()| added[0])
+        let present = self.staying(group).len();
+        self.intent(group);
+        // The new replica is no part of the size that the group is to get back.
+        self.estate.sizes.entry(group).or_insert(present);
+        let added = self.add_node(group, host)?;
+        self.intent(group).chosen.insert(added);
+        self.save_revision().map(|()| added)
+    }
+
+    /// The last replica that the override which is under way has given `group`, if any.
+    pub(super) fn added_for_override(&self, group: Name) -> Option<NodeId> {
+        let replicas = self.staying(group);
+        let has_grown = replicas.len() > *self.estate.sizes.get(&group)?;
+        replicas.last().copied().filter(|&id| has_grown && self.is_chosen(id))
     }
 
     fn check_recoverable(&self, group: Name) -> Result<()> {
@@ -143,8 +187,9 @@ impl Deployment {
         );
         let first = self.first_builder();
         ensure!(
-            !self.estate.is_held_back || group == first,
-            "{first} has yet to commit a new group's place: first run `superbuilder admin finish`"
+            !self.estate.is_held_back || group == first || self.is_led(first),
+            "{first} has yet to commit a new group's place, and has no leader: first {}",
+            self.way_on(first)
         );
         Ok(())
     }
@@ -162,10 +207,19 @@ impl Deployment {
     }
 
     fn note_intent(&mut self, Override { chosen, grows_back, .. }: Override) -> &mut Intent {
-        let intent = self.estate.overriding.entry(chosen.group).or_default();
+        let intent = self.intent(chosen.group);
         intent.chosen.insert(chosen);
         intent.grows_back = grows_back;
         intent
+    }
+
+    /// The override of `group` that is under way, or a new one. The group may have grown since its last.
+    fn intent(&mut self, group: Name) -> &mut Intent {
+        if !self.estate.overriding.contains_key(&group) {
+            let present = self.staying(group).len();
+            self.estate.sizes.entry(group).and_modify(|size| *size = present.max(*size));
+        }
+        self.estate.overriding.entry(group).or_default()
     }
 
     /// Whether an override that is under way has chosen `id`.
@@ -250,8 +304,8 @@ impl Deployment {
 
     fn revoke_all_but(&mut self, survivor: NodeId) {
         let group = survivor.group;
-        let size = self.staying(group).len().max(self.estate.sizes.get(&group).copied().unwrap_or(0));
-        self.estate.sizes.insert(group, size);
+        let present = self.staying(group).len();
+        self.estate.sizes.entry(group).or_insert(present);
         let mut others = self.file.group(group);
         others.retain(|&id| id != survivor);
         let (down, up): (Vec<_>, Vec<_>) =

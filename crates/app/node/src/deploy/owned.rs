@@ -92,6 +92,20 @@ impl Deployment {
             .map(|number| NodeId { group: ledger, number })
             .filter(|_| !self.is_led(ledger));
         let added = self.list_new_replicas(charter);
+        let is_wanted_again = |id: &NodeId| {
+            id.group == ledger
+                && self.file.nodes.contains_key(id)
+                && charter.wants(id.number)
+                && !charter.dropped.contains(&id.number)
+        };
+        self.estate.leaving.retain(|id, _| !is_wanted_again(id));
+        let new_parting = wanted_parting(charter).filter(|_| charter.parting != earlier.parting);
+        if let Some((parting, present)) = new_parting.zip(self.estate.partings.get_mut(&ledger))
+            && *present != Parting::Unasked
+        {
+            *present = parting;
+        }
+        // An override is never refused for a wish to leave. `follow_owners` sees to that afterwards.
         if let Some(chosen) = chosen {
             return self.prepare_for_owner(Override {
                 chosen,
@@ -114,10 +128,8 @@ impl Deployment {
             );
             dropped.into_iter().for_each(|old| self.begin_leaving(old));
         }
-        // Only the operator can decide not to wait for a ledger.
-        match charter.parting.filter(|_| is_news) {
-            Some(Parting::Later) => self.close(ledger, Parting::Later),
-            Some(_) => self.close(ledger, Parting::OnceSettled),
+        match new_parting.filter(|_| !self.file.network.departures.is_closed(ledger)) {
+            Some(parting) => self.close(ledger, parting),
             None => Ok(()),
         }
     }
@@ -133,9 +145,38 @@ impl Deployment {
         added
     }
 
-    /// Announces the next key that a charter has, and lets an owner's recovery go on once its replica has the newest file,
-    /// and so has fenced every archive and gateway.
-    pub(super) async fn follow_owners(&mut self, admin: &Admin) -> Result<()> {
+    /// Takes one step from what the network has towards what the accepted charters ask for, whether or not they are
+    /// new. Returns what keeps a ledger from closing, for one with which the command `is_concerned`.
+    pub(super) async fn follow_owners(
+        &mut self,
+        admin: &Admin,
+        is_concerned: impl Fn(&Name) -> bool,
+    ) -> Result<Option<String>> {
+        self.confirm_recoveries(admin).await?;
+        if self.announce_next_key() {
+            return self.save_revision().map(|()| None);
+        }
+        let is_open = |&ledger: &Name| {
+            !self.file.network.departures.is_closed(ledger) && !self.file.awaits_consent(ledger)
+        };
+        let owners = self.file.owners.iter().filter(|(ledger, _)| is_open(ledger));
+        let mut awaited = None;
+        for (ledger, parting) in
+            Vec::from_iter(owners.filter_map(|(&ledger, it)| Some((ledger, wanted_parting(it)?))))
+        {
+            match self.close(ledger, parting) {
+                Ok(()) => return self.save_revision().map(|()| None),
+                Err(why) if is_concerned(&ledger) => {
+                    awaited = Some(format!("{ledger} to close, as its owner asks, but {why}"))
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(awaited)
+    }
+
+    /// Lets an owner's recovery go on once its replica has the newest file, and so has fenced every archive and gateway.
+    async fn confirm_recoveries(&mut self, admin: &Admin) -> Result<()> {
         let (is_prepared, revision) = (Some(RecoveryStatus::Prepared), self.file.revision());
         let prepared =
             self.answers.iter().filter(|it| it.role.recovery == is_prepared && it.file == revision);
@@ -146,6 +187,11 @@ impl Deployment {
             self.save_estate()?;
             let _is_asked_again = admin.operate(id, Operation::ConfirmOverride).await;
         }
+        Ok(())
+    }
+
+    /// Announces the next key that a charter has, and says whether one was due.
+    fn announce_next_key(&mut self) -> bool {
         let network = &self.file.network;
         let due = self.file.owners.iter().filter(|&(&ledger, _)| self.has_committed(ledger)).find_map(
             |(&ledger, charter)| {
@@ -159,8 +205,17 @@ impl Deployment {
                 ))
             },
         );
-        let Some((ledger, key)) = due else { return Ok(()) };
-        self.file.network.key_changes.announce(ledger, key, revision.number + 1);
-        self.save_revision()
+        let Some((ledger, key)) = due else { return false };
+        let revision = network.revision + 1;
+        self.file.network.key_changes.announce(ledger, key, revision);
+        true
     }
+}
+
+/// Only the operator can decide not to wait for a ledger.
+fn wanted_parting(charter: &OwnerCharter) -> Option<Parting> {
+    charter.parting.map(|parting| match parting {
+        Parting::Later => Parting::Later,
+        Parting::OnceSettled | Parting::Unasked => Parting::OnceSettled,
+    })
 }

@@ -82,15 +82,20 @@ impl Deployment {
                 "two replicas of {group} cannot share the host {}",
                 host.name
             );
-            let (name, endpoint) = (host.name, self.next_endpoint(host, role)?);
-            self.estate.lost.remove(&name);
-            let next_number = self.estate.numbers.entry(group).or_default();
-            let id = NodeId { group, number: std::mem::replace(next_number, *next_number + 1) };
-            self.members_mut(group).push(id.number);
-            self.file.nodes.insert(id, endpoint);
-            added.push(id);
+            added.push(self.add_node(group, host.name)?);
         }
         Ok(added)
+    }
+
+    /// Gives `group` one more node on `host`, whatever else is there.
+    pub(super) fn add_node(&mut self, group: Name, host: Name) -> Result<NodeId> {
+        let endpoint = self.next_endpoint(self.host(host)?, self.role(group)?)?;
+        self.estate.lost.remove(&host);
+        let next_number = self.estate.numbers.entry(group).or_default();
+        let id = NodeId { group, number: std::mem::replace(next_number, *next_number + 1) };
+        self.members_mut(group).push(id.number);
+        self.file.nodes.insert(id, endpoint);
+        Ok(id)
     }
 
     /// Takes a node out of the file, which revokes its certificate.

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use sb_group::{ListedSingle, RecoveryStatus};
-use sb_protocol::{Hasher, NodeId};
+use sb_protocol::{Hasher, Name, NodeId};
+use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::{Override, ROUND_PATIENCE, ask, persist};
@@ -35,6 +36,15 @@ pub struct Singles {
     /// Where they are saved, one to a line, if there are any.
     pub file: Option<PathBuf>,
 }
+
+/// The chosen replica cannot recover its group, for this reason.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} refuses to recover {group}: {1}. If the archives lack part of the log, and no newer disk can be started, stop \
+     every host and use `superbuilder restore`",
+    group = .0.group
+)]
+pub struct RecoveryRefused(pub NodeId, pub String);
 
 /// The party that overrides a group: the operator, or a ledger's owner.
 pub(super) trait Overseer {
@@ -91,10 +101,7 @@ pub(super) trait Overseer {
                     (asked_run, has_met_rival) = (None, true);
                     format!("{chosen} to begin again")
                 }
-                Some(RecoveryStatus::Refused(reason)) => bail!(
-                    "{chosen} refuses to recover {group}: {reason}. If the archives lack part of the log, and no newer \
-                     disk can be started, stop every host and use `superbuilder restore`"
-                ),
+                Some(RecoveryStatus::Refused(reason)) => bail!(RecoveryRefused(chosen, reason.clone())),
                 Some(&RecoveryStatus::NeedsConsent { is_complete, .. }) => {
                     if let Some(awaited) = check_loses_least(&own, &self.peers_of(&admin, chosen).await)? {
                         return Ok(Some(awaited));
@@ -156,20 +163,30 @@ pub(super) trait Overseer {
     }
 
     fn save_in(&self, folder: &str, chosen: NodeId, singles: Vec<ListedSingle>) -> Result<Singles> {
-        if singles.is_empty() {
-            return Ok(Singles { singles, file: None });
-        }
-        let mut lines = Vec::new();
-        for single in &singles {
-            serde_json::to_writer(&mut lines, single)?;
-            lines.push(b'\n');
-        }
-        // Named by its contents, so that a repeated command neither writes it twice nor writes over another.
-        let digest = const_hex::encode(&Hasher::new("lost singles").bytes(&lines).finish().0[..4]);
-        let path = self.view().0.path().join(folder).join(format!("{}.{digest}.jsonl", chosen.group));
-        files::write_public(&path, &lines)?;
-        Ok(Singles { singles, file: Some(path) })
+        Ok(Singles { file: save_list(self.view().0, folder, chosen.group, &singles)?, singles })
     }
+}
+
+/// Saves what `group` may lose in the party's `folder`, one item to a line, and returns where, if there is any.
+pub(super) fn save_list(
+    party: &OperatorFolder,
+    folder: &str,
+    group: Name,
+    items: &[impl Serialize],
+) -> Result<Option<PathBuf>> {
+    if items.is_empty() {
+        return Ok(None);
+    }
+    let mut lines = Vec::new();
+    for item in items {
+        serde_json::to_writer(&mut lines, item)?;
+        lines.push(b'\n');
+    }
+    // Named by its contents, so that a repeated command neither writes it twice nor writes over another.
+    let digest = const_hex::encode(&Hasher::new("lost singles").bytes(&lines).finish().0[..4]);
+    let path = party.path().join(folder).join(format!("{group}.{digest}.jsonl"));
+    files::write_public(&path, &lines)?;
+    Ok(Some(path))
 }
 
 async fn keep_renewing(admin: Admin, chosen: NodeId) -> Infallible {

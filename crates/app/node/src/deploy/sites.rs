@@ -109,7 +109,12 @@ impl Estate {
     }
 
     fn sites(&self, file: &NetworkFile) -> Sites {
-        let mut needs: Vec<_> = file.groups().map(|group| (group, self.needed_sites(file, group))).collect();
+        // Another party's ledger runs on none of these hosts.
+        let mut needs: Vec<_> = file
+            .groups()
+            .filter(|&it| !file.is_owned(it))
+            .map(|group| (group, self.needed_sites(file, group)))
+            .collect();
         // Those that stop most come first, so that they are among the named.
         needs.sort_by_key(|&(group, _)| file.network.ledger(group).is_some());
         let risks = |was_spread: bool| {
@@ -123,8 +128,10 @@ impl Estate {
             };
             self.site_names().into_iter().map(risk).filter(|risk| !risk.groups.is_empty()).collect()
         };
-        let half_grown =
-            self.sizes.iter().filter(|&(&group, &size)| size > 2 && file.group(group).len() == 2);
+        let half_grown = self
+            .sizes
+            .iter()
+            .filter(|&(&group, &size)| size > 2 && !file.is_owned(group) && file.group(group).len() == 2);
         let half_grown = half_grown.map(|(&group, _)| group).collect();
         Sites { names: self.site_names(), risks: risks(false), lapses: risks(true), half_grown }
     }

@@ -47,6 +47,8 @@ impl Request {
     pub const MAX_STAGING_WEIGHT: usize = 4 * Self::MAX_BATCH_WEIGHT;
     /// The most that the bundles of one link may weigh.
     pub const MAX_LINK_WEIGHT: usize = 1 << 18;
+    /// A builder group with so many links open in a ledger's earlier blocks has all its parts put off until it settles one.
+    pub const MAX_UNSETTLED_LINKS: usize = 4;
     /// The most ids in one [`Request::Status`], [`Request::Recall`] or [`Request::Stage`].
     pub const MAX_IDS: usize = 16_384;
     /// The longest question of a [`Request::Query`].

@@ -7,7 +7,7 @@
 //! The record log is pruned and moved from its start, so one link that must stay would keep all later ones. The links of a ledger
 //! that is late are therefore set aside in the checkpoint's head, and pruning and moving go on past them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use sb_group::{Change, OpenLinks, Request};
 use sb_protocol::{LinkAt, Name, format::since, wire};
@@ -153,6 +153,11 @@ impl BuilderState {
         let Some(Kept(runs)) = self.head.kept.get(&ledger) else { return 0 };
         let aside = runs.keys().map_while(|number| self.head.aside.get(number));
         runs.len() + aside.map(|link| link.size()).sum::<usize>() / LINK_COST
+    }
+
+    /// The numbers of the links that are kept for `ledger`, run by run.
+    pub(super) fn kept_runs(&self, ledger: Name) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.head.kept.get(&ledger).into_iter().flat_map(|it| &it.0).map(|(&first, run)| first..=run.last)
     }
 
     /// Whether a link up to `number` is kept for `ledger` in one run with later ones, so that only all can be let go.

@@ -338,19 +338,15 @@ impl Ownership {
             return self.how_to_start(id);
         }
         let changes = network.key_changes.of(ledger).iter().filter(|it| it.is_done());
-        let leader =
-            NodeStatus::leader(self.answers.values().flatten()).and_then(|it| it.role.replica.as_ref());
-        let voters = leader.into_iter().flat_map(|it| &it.members).filter(|it| it.voter).map(|it| it.number);
-        let mut voters = Vec::from_iter(voters.map(|number| NodeId { group: ledger, number }));
-        voters.sort();
-        let left_to_do = if leader.is_none() {
-            return Some(format!("{ledger} to have a leader"));
-        } else if self.file.founding.contains(&ledger) {
+        let Some(voters) = self.voters() else { return Some(format!("{ledger} to have a leader")) };
+        let left_to_do = if self.file.founding.contains(&ledger) {
             "put the ledger into service"
         } else if self.file.group(ledger) != self.replicas() || voters != self.replicas() {
             "change the replicas"
         } else if changes.count() < self.charter.later_keys.len() {
             "retire the old key"
+        } else if self.charter.parting.is_some() && !network.departures.is_closed(ledger) {
+            "close the ledger"
         } else if self.charter.parting == Some(Parting::OnceSettled) {
             "see the ledger off"
         } else {
@@ -359,6 +355,15 @@ impl Ownership {
         Some(format!(
             "the operator to {left_to_do}, with `superbuilder admin finish` if its command has ended"
         ))
+    }
+
+    /// As the leader has them, in order, if there is one.
+    fn voters(&self) -> Option<Vec<NodeId>> {
+        let leader = NodeStatus::leader(self.answers.values().flatten())?.role.replica.as_ref()?;
+        let voters = leader.members.iter().filter(|it| it.voter);
+        let mut voters = Vec::from_iter(voters.map(|it| NodeId { number: it.number, ..leader.id }));
+        voters.sort();
+        Some(voters)
     }
 
     fn how_to_start(&self, id: NodeId) -> Option<String> {

@@ -18,6 +18,13 @@ impl Ownership {
     /// new one. Returns that replica, for [`Ownership::override_ledger`].
     pub fn choose_for_override(&mut self, host: Name) -> Result<NodeId> {
         let (mut next, address) = (self.draft()?, &self.host(host)?.address);
+        // The operator may have accepted it with no replica left to say so, and then it may have the newest disk.
+        if next.replicas.values().all(|it| it.address != *address)
+            && let Some((id, endpoint)) = self.unaccepted_replicas().find(|(_, it)| it.address == *address)
+        {
+            next.replicas.insert(id, endpoint.clone());
+            next.dropped.remove(&id.number);
+        }
         let present = next.replicas.iter().find(|(_, it)| it.address == *address).map(|(&id, _)| id);
         if let Some(id) = present.filter(|id| self.charter.recovers_on == Some(id.number)) {
             return Ok(id);
@@ -28,7 +35,8 @@ impl Ownership {
             self.ledger()
         );
         let chosen = present.map_or_else(|| self.add_replica(&mut next, Some(host)), Ok)?;
-        self.sign(OwnerCharter { recovers_on: Some(chosen.number), ..next }).map(|()| chosen)
+        let (recovers_on, parting) = (Some(chosen.number), self.charter.parting);
+        self.sign_change(OwnerCharter { recovers_on, parting, ..next }).map(|()| chosen)
     }
 
     /// Has the chosen replica recover the ledger, once the operator has accepted that. If singles may be lost, it goes on
@@ -60,7 +68,7 @@ impl Ownership {
     }
 
     /// Gives the ledger new replicas in the `restored` network, has `lay_out` fill their disks, and signs that. Some hosts may
-    /// have new `addresses`. If it has consented to that restore before, it does nothing more.
+    /// have new `addresses`. If it has consented to that restore before, and no host moves, it does nothing more.
     pub fn consent_to_restore(
         &mut self,
         restored: NetworkFile,
@@ -69,7 +77,20 @@ impl Ownership {
     ) -> Result<()> {
         self.check_restored(&restored)?;
         if restored.operator_digest() == self.charter.operator {
-            return self.learn(restored);
+            let is_there =
+                |(&name, address): (&Name, &String)| self.host(name).is_ok_and(|it| it.address == *address);
+            if addresses.iter().all(is_there) {
+                return self.learn(restored);
+            }
+            ensure!(
+                self.file.operator_digest() != self.charter.operator
+                    || self.file.awaits_consent(self.ledger()),
+                "the operator has accepted the restored replicas, so no host can move any more: start them, and then \
+                 run `superbuilder owner replace-replica`"
+            );
+            for (id, host) in self.charter.replicas.keys().filter_map(|&id| Some((id, self.host_of(id)?))) {
+                self.host_folder(host).discard_laid_out_data(id)?;
+            }
         }
         let places =
             Vec::from_iter(self.charter.replicas.keys().map(|&id| self.host_of(id).map(|host| host.name)));

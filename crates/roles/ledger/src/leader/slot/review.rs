@@ -9,9 +9,6 @@ use crate::{
     state::goes_by_offers,
 };
 
-/// A builder group with so many links open in earlier blocks has all its parts put off until it settles one.
-const MAX_OPEN_LINKS: usize = 4;
-
 /// One batch, as in [`sb_group::Request::Offer`]. A round is one that is both the first and the last.
 pub(in crate::leader) struct Offer {
     pub(in crate::leader) number: u64,
@@ -50,7 +47,7 @@ pub(super) fn review(
     let (chain, settings) = cx.core_and_settings();
     let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
     let earlier = chain.open_links().filter(|open| open.group == group && open.height < link.height);
-    let is_behind = earlier.count() >= MAX_OPEN_LINKS;
+    let is_behind = earlier.count() >= sb_group::Request::MAX_UNSETTLED_LINKS;
     for (index, id) in (0..).zip(&parts) {
         let bundle = staging.find(chain, group, id).filter(|_| !is_behind && !id.is_expired_at(earliest_ms));
         let veto = bundle.map_or(Some(Veto::NotNow), |bundle| {
