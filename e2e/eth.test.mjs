@@ -7,7 +7,7 @@ import { foundry } from './eth/foundry.mjs'
 import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
 import { listenAtOneGateway, listenBehindProxy, listenThroughLostAnswer, pollFilterThroughRestarts, pollOtherFilters } from './eth/listeners.mjs'
-import { beginListeningInOutage, listenFromEarlierBlock, pollInOverfullBatch } from './eth/listeners.mjs'
+import { beginListeningInOutage, listenFromEarlierBlock, pollAtTwoGatewaysAtOnce, pollInOverfullBatch } from './eth/listeners.mjs'
 import { payAtOnce, payThroughOutage, payTwice, payWhilePaying, readReceiptThroughFreeze } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 import { listenThroughOutage } from './eth/subscriptions.mjs'
@@ -27,7 +27,8 @@ describe('an EVM ledger', { concurrency: true }, () => {
   test('ethers and viem hear each event once behind a proxy with several gateways', listenBehindProxy)
   knownIssue('ethers hears each event though an answer is lost', /^ethers has heard/, listenThroughLostAnswer)
   test('a filter keeps to its blocks, gives all its logs, or tells of blocks', pollOtherFilters)
-  test('a poll whose answer has no room in its batch leaves its filter where it was', pollInOverfullBatch)
+  test('polls share the room in their batch, and each goes on where it was cut short', pollInOverfullBatch)
+  test('polls of one filter that overlap at two gateways tell each log once', pollAtTwoGatewaysAtOnce)
 })
 
 test('ethers tells the truth about a payment while its ledger is out', payThroughOutage)
@@ -40,7 +41,7 @@ test('a listener of ethers that begins during an outage hears what comes after i
 
 test('transactions that are sent again while the leader dies land once, and get no wrong answer', sendThroughFailover)
 
-test('a filter tells each log once though its gateway or its ledger restarts, and skips none if both do', pollFilterThroughRestarts)
+test('a filter tells each log once though its gateway, its ledger or both restart', pollFilterThroughRestarts)
 
 test('viem hears several contracts from the block that it names, and each event once though all restarts', listenFromEarlierBlock)
 

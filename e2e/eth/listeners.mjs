@@ -120,8 +120,7 @@ export async function pollFilterThroughRestarts() {
   }
   await mint(4n)
   await restart([...gateway, ...ledger])
-  assert.equal((await ask('eth_getFilterChanges', id)).error.code, -32000)
-  assert.deepEqual(await poll(), [1, 2, 3, 4])
+  assert.deepEqual(await poll(), [4])
 }
 
 async function restart(nodes) {
@@ -154,18 +153,31 @@ export async function listenFromEarlierBlock() {
   }
 }
 
-/** ethers polls for all its listeners in one batch. */
+/** ethers polls for all its listeners in one batch, and viem drops a response of over 10 MiB. */
 export async function pollInOverfullBatch() {
   const client = freshClient()
   const address = getContractAddress({ from: client.account.address, nonce: 0n })
   const ids = await Promise.all(Array.from({ length: 50 }, () => call('eth_newFilter', { address: [address] })))
-  // It logs 65,536 bytes as it is made.
-  await client.sendTransaction({ data: '0x620100005fa0' })
-  const answers = await post(DIRECT_URL, ids.map((id, place) => request('eth_getFilterChanges', [id], place)))
-  assert.ok(answers.some((it) => it.error))
-  for (const [place, id] of ids.entries()) {
-    const later = await call('eth_getFilterChanges', id)
-    assert.equal((answers[place].result ?? []).length + later.length, 1, `after ${answers[place].error?.message}`)
+  // It logs 65,536 bytes three times as it is made.
+  await client.sendTransaction({ data: `0x${'620100005fa0'.repeat(3)}` })
+  const heard = ids.map(() => [])
+  for (const told of [1, 2, 3, 3]) {
+    const answers = await post(DIRECT_URL, ids.map((id, place) => request('eth_getFilterChanges', [id], place)))
+    assert.ok(JSON.stringify(answers).length < 10 << 20)
+    for (const { id, result } of answers) heard[id].push(...result.map((log) => Number(log.logIndex)))
+    assert.ok(heard.every((it) => it.length >= told))
+  }
+  const [first] = heard[0]
+  assert.deepEqual(heard, ids.map(() => [first, first + 1, first + 2]))
+}
+
+export async function pollAtTwoGatewaysAtOnce() {
+  const { token, mint } = await deployMint()
+  const id = await call('eth_newFilter', { address: [token.address] })
+  const poll = async (gateway) => amountsIn((await postPatiently(`${gateway}/eth/${LEDGER}`, request('eth_getFilterChanges', [id]))).result)
+  for (const amount of [1, 2, 3]) {
+    await mint(BigInt(amount))
+    assert.deepEqual((await Promise.all(network.gateways.map(poll))).flat(), [amount])
   }
 }
 

@@ -16,8 +16,8 @@ mod step;
 
 pub use block::{BlockHead, BlockTime, Executed, Included, StepContext};
 pub use query::{
-    Answer, At, Block, Call, Detail, Heads, Info, Located, LocatedLog, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS,
-    MAX_LOGS, MAX_NONCES, Outcome, Query, Simulation, Transactions, Unanswerable,
+    Answer, At, Block, Call, CursorMove, Detail, Heads, Info, Located, LocatedLog, LogFilter, MAX_HEADS,
+    MAX_LOG_BLOCKS, MAX_LOGS, MAX_NONCES, Outcome, Query, Simulation, Transactions, Unanswerable,
 };
 pub use raw::{BadTransaction, RawTransaction};
 pub use settings::{BLOCK_GAS_LIMIT, Money, Settings, chain_id};

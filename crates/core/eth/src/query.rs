@@ -73,10 +73,24 @@ pub enum Query {
     /// Otherwise it waits for their cut.
     FreeNonce { account: Address, is_pending: bool },
     /// [`Answer::Word`]: the cursor of an installed `filter`, which is first raised to `at_least`. Only the replica that
-    /// answers remembers it.
+    /// answers remembers that raise.
     RaiseCursor { filter: B256, at_least: U256 },
     /// [`Answer::UsedNonces`]: the places of those that their accounts have used.
     UsedNonces(Vec<(Address, u64)>),
+    /// [`Answer::Word`]: 0 if another poll of the `filter` has told what this one has found, and otherwise 1, once its
+    /// cursor has moved. From [`since::LOGGED_CURSORS`](sb_protocol::format::since::LOGGED_CURSORS).
+    MoveCursor { filter: B256, wanted: CursorMove },
+}
+
+/// One poll's move of its filter's cursor.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CursorMove {
+    /// Where the poll found it.
+    pub from: U256,
+    /// Past what the poll tells.
+    pub to: U256,
+    /// Tells this poll from another with the same result, so that the question can be repeated.
+    pub token: u64,
 }
 
 /// The fields that were added to the first form of a query. If any is set, they follow the rest of the query.

@@ -64,6 +64,9 @@ pub mod since {
     pub const SHORT_RECORDS: u16 = 11;
     /// A ticketing ledger reserves seats, records their prices, and lets holders return and redeem tickets.
     pub const CARTS_AND_DOORS: u16 = 11;
+
+    /// A ledger logs its engine's notes, by which an EVM ledger keeps the cursors of installed filters.
+    pub const LOGGED_CURSORS: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -63,6 +63,7 @@ impl EngineKind for Setup {
             is_time_stale: false,
             reverts: Default::default(),
             spent: Default::default(),
+            cursors: Default::default(),
         };
         self.assemble(ledger, store, checkpoint, latest, state, trie)
     }
@@ -89,8 +90,16 @@ impl Setup {
         state: State,
         trie: StateTrie,
     ) -> Result<Box<dyn Engine>, StoreError> {
-        let Checkpoint { head, new_signatures_from, low_nonces_from, is_time_stale, reverts, spent, .. } =
-            checkpoint;
+        let Checkpoint {
+            head,
+            new_signatures_from,
+            low_nonces_from,
+            is_time_stale,
+            reverts,
+            spent,
+            cursors,
+            ..
+        } = checkpoint;
         let Head { settings, tip, links, held, owed } = head;
         let config = Config {
             ledger,
@@ -108,7 +117,7 @@ impl Setup {
                 .with_spent(spent),
             state,
             blocks,
-            cursors: Cursors::default(),
+            cursors: Cursors::new(cursors),
             slot_ms: self.slot_ms,
             stored: None,
         }))
@@ -259,6 +268,7 @@ impl Engine for EvmEngine {
             is_time_stale,
             reverts: self.evm.reverts().clone(),
             spent: self.evm.spent(),
+            cursors: self.cursors.logged.clone(),
         };
         Box::new(move || checkpoint.encode(latest.get(), format))
     }
@@ -282,6 +292,10 @@ impl Engine for EvmEngine {
 
     fn query(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
         self.answer(store, question, max_work_us)
+    }
+
+    fn apply_note(&mut self, note: &[u8]) {
+        self.cursors.apply(note);
     }
 
     fn tells_of_state(&self, answer: &[u8]) -> bool {

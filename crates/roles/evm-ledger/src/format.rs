@@ -10,7 +10,7 @@ use sb_protocol::{BundleId, LinkAt, format::since, wire};
 use sb_store::{StreamId, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::state::undo::Undo;
+use crate::{queries::Recent, state::undo::Undo};
 
 pub(crate) const ACCOUNTS: StreamId = StreamId(32);
 pub(crate) const SLOTS: StreamId = StreamId(33);
@@ -31,12 +31,19 @@ pub(crate) struct Checkpoint {
     pub(crate) reverts: Reverts,
     pub(crate) low_nonces_from: Option<u64>,
     pub(crate) spent: SpentFuel,
+    /// From format 12. They follow the latest block, if there are any.
+    #[serde(skip)]
+    pub(crate) cursors: Recent<sb_eth::CursorMove>,
 }
 
 impl Checkpoint {
     pub(crate) fn encode(&self, latest: &HashedBlock, format: u16) -> Vec<u8> {
         if format >= since::VERSIONED_HEADS {
-            return wire::encode(&wire::versioned(format, (self, latest)));
+            let mut bytes = wire::encode(&wire::versioned(format, (self, latest)));
+            if !self.cursors.is_empty() {
+                wire::encode_onto(&mut bytes, &self.cursors);
+            }
+            return bytes;
         }
         let mut bytes = wire::encode(&(&self.head, latest));
         if self.new_signatures_from.is_some() {
@@ -49,8 +56,12 @@ impl Checkpoint {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<(Self, Arc<HashedBlock>), wire::Undecodable> {
-        let (format, bytes) = wire::split_version(bytes)?;
-        if format.is_some() { wire::decode(bytes) } else { Self::decode_unversioned(bytes) }
+        let (format, mut bytes) = wire::split_version(bytes)?;
+        if format.is_none() {
+            return Self::decode_unversioned(bytes);
+        }
+        let (checkpoint, latest) = wire::take(&mut bytes)?;
+        Ok((Self { cursors: wire::decode_or_default(bytes)?, ..checkpoint }, latest))
     }
 
     /// Format 10 added fields at the end, each only where it was needed.
@@ -67,6 +78,7 @@ impl Checkpoint {
                 reverts: Reverts::default(),
                 low_nonces_from: None,
                 spent: SpentFuel::default(),
+                cursors: Recent::default(),
             },
             latest,
         ))

@@ -11,7 +11,7 @@
 //! | `links` | which parts are open | from the checkpoint's head, with their claims |
 //! | `trie` | the state's root | built anew from the tables |
 //! | `blocks` | blocks, receipts and the indexes of hashes | from the store, but the newest block from the head |
-//! | `queries` | answers, and says which are in doubt | filters' cursors begin empty |
+//! | `queries` | answers, and says which are in doubt | filters' cursors from the checkpoint's head |
 
 mod ahead;
 mod blocks;

@@ -68,7 +68,7 @@ fn block_of(world: &World, replica: &sb_ledger::Ledger, number: u64) -> Option<A
     let answer = match replica.core()?.engine().query(replica.store()?, &question, u64::MAX).reply {
         Reply::Now(answer) => answer,
         Reply::FromDisk(read) => sb_store::reaching(world.history.all(), read).ok()?,
-        Reply::InDoubt | Reply::NotYet | Reply::NeedsLonger | Reply::BySavedNonces(..) | Reply::Rejected => {
+        _ => {
             panic!("a block is read by its number at once")
         }
     };

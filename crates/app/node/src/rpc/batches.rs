@@ -18,6 +18,7 @@ use super::{
     json_rpc::{Action, Entry},
     outbox::Subscriptions,
     overload::memory::LEAST_CALL_BYTES,
+    polls,
     session::Client,
 };
 
@@ -26,6 +27,7 @@ use super::{
 struct Nature {
     is_eth: bool,
     is_write: bool,
+    /// A poll is none, since it can be shortened.
     is_long_read: bool,
 }
 
@@ -39,7 +41,7 @@ impl Nature {
                 Self { is_eth: true, is_write: it.method.is_write(), is_long_read: it.method.is_long_read() }
             }
             Ok(Action::Filter(it)) => {
-                let is_long_read = matches!(it.1, FilterCall::Changes(_) | FilterCall::Logs(_));
+                let is_long_read = matches!(it.1, FilterCall::Logs(_));
                 Self { is_eth: true, is_write: false, is_long_read }
             }
             _ => Self::default(),
@@ -62,7 +64,8 @@ impl Nature {
 }
 
 /// A batch keeps its answers until it has them all. Each call's charge pays for a short one, and the batch takes no
-/// more long ones once those are as long as a request. It has no response if it has only notifications.
+/// more long ones once those are as long as a request. Polls of filters share what those leave.
+/// It has no response if it has only notifications.
 pub(super) async fn run(
     client: &Client,
     entries: Vec<Entry>,
@@ -89,21 +92,41 @@ pub(super) async fn run(
         })
         .collect();
     drop(arrival);
-    let (mut kept, mut long_bytes) = (client.session.port.memory.unread.claim(client.origin), 0);
-    let mut take_room = |bytes| {
-        long_bytes += bytes;
-        let has_room = !*is_full.borrow() && kept.grow_to(long_bytes);
-        if !has_room || long_bytes >= MAX_REQUEST_BYTES as usize {
-            is_full.send_replace(true);
-        }
-        has_room
-    };
-    while let Some((place, id, nature, response)) = running.next().await {
+    let mut kept = client.session.port.memory.unread.claim(client.origin);
+    let (mut long_bytes, mut polled_bytes) = (0, 0);
+    while let Some((place, id, nature, mut response)) = running.next().await {
         let Some(id) = id else { continue };
-        let response =
-            response.filter(|it| it.bytes() - id.get().len() <= LEAST_CALL_BYTES || take_room(it.bytes()));
+        let bytes = response.as_ref().map_or(0, Response::bytes);
+        if bytes > id.get().len() + LEAST_CALL_BYTES {
+            let is_poll = response.as_mut().and_then(Response::poll).is_some();
+            *(if is_poll { &mut polled_bytes } else { &mut long_bytes }) += bytes;
+            let has_room = (is_poll || !*is_full.borrow())
+                && kept.grow_to(long_bytes + polled_bytes.min(polls::MAX_RESPONSE_BYTES));
+            if !has_room || long_bytes >= MAX_REQUEST_BYTES as usize {
+                is_full.send_replace(true);
+            }
+            response = response.filter(|_| has_room);
+        }
         responses[place] = Some(response.unwrap_or_else(|| Response::new(id, Err(nature.no_room()))));
+        if polled_bytes > polls::MAX_RESPONSE_BYTES {
+            polled_bytes = shorten_polls(&mut responses);
+        }
     }
+    shorten_polls(&mut responses);
     let responses = join_all(responses.into_iter().flatten().map(|it| it.commit(client))).await;
     (!responses.is_empty()).then(|| format!("[{}]", responses.join(",")))
+}
+
+/// Returns how long they then are.
+fn shorten_polls(responses: &mut [Option<Response>]) -> usize {
+    let (mut polls, mut other_bytes) = (Vec::new(), 0);
+    for response in responses.iter_mut().flatten() {
+        let bytes = response.bytes();
+        match response.poll() {
+            Some(poll) => polls.push(poll),
+            None => other_bytes += bytes,
+        }
+    }
+    polls::share_room(polls.iter_mut().map(|poll| &mut **poll), other_bytes);
+    polls.iter().map(|poll| poll.bytes()).sum()
 }

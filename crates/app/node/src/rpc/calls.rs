@@ -10,38 +10,42 @@ use sb_client::{
 use super::{
     arrival::Arrival,
     eth_calls,
-    eth_filters::{self, Advance},
+    eth_filters::{self, Outcome},
     json_rpc::{self, Action, Answer, Entry, Json, json},
     outbox::Subscriptions,
+    polls::{self, Poll},
     session::{Client, Patience},
 };
 
 static DISCOVERY: LazyLock<Json> = LazyLock::new(|| json(&api::openrpc()));
 
 /// A response that has not been sent. Dropping that of a poll leaves its filter where it was.
-pub(super) struct Response {
-    id: Json,
-    text: String,
-    advance: Option<Advance>,
+pub(super) enum Response {
+    Text(String),
+    Poll { id: Json, poll: Box<Poll> },
 }
 
 impl Response {
     pub(super) fn new(id: Json, answer: Answer) -> Self {
-        Self { text: json_rpc::response(&id, answer), id, advance: None }
+        Self::Text(json_rpc::response(&id, answer))
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.text.len()
+        match self {
+            Self::Text(text) => text.len(),
+            Self::Poll { id, poll } => id.get().len() + poll.bytes(),
+        }
+    }
+
+    pub(super) fn poll(&mut self) -> Option<&mut Poll> {
+        if let Self::Poll { poll, .. } = self { Some(poll) } else { None }
     }
 
     /// The text, which must now be sent.
     pub(super) async fn commit(self, client: &Client) -> String {
-        match self.advance {
-            Some(advance) => match Box::pin(advance.make(client)).await {
-                true => self.text,
-                false => json_rpc::response(&self.id, Ok(eth_filters::nothing())),
-            },
-            None => self.text,
+        match self {
+            Self::Text(text) => text,
+            Self::Poll { id, poll } => json_rpc::response(&id, Ok(Box::pin(poll.commit(client)).await)),
         }
     }
 }
@@ -59,10 +63,13 @@ pub(super) async fn run(
             call(client, request, arrival, patience).await.map_err(Into::into)
         }
         Ok(Action::Eth(call)) => Box::pin(eth_calls::carry_out(client, call, arrival)).await,
-        Ok(Action::Filter(call)) => {
-            let (answer, advance) = Box::pin(eth_filters::carry_out(client, *call, arrival)).await;
-            return entry.id.map(|id| Response { advance, ..Response::new(id, answer) });
-        }
+        Ok(Action::Filter(call)) => match Box::pin(eth_filters::carry_out(client, *call, arrival)).await {
+            Outcome::Answer(answer) => answer,
+            Outcome::Poll(mut poll) => {
+                polls::share_room([&mut poll], 0);
+                return entry.id.map(|id| Response::Poll { id, poll: poll.into() });
+            }
+        },
         Ok(Action::Discover) => {
             client.session.until_flowing().await;
             client.check_room_for(&DISCOVERY).map(|()| DISCOVERY.clone()).map_err(Into::into)

@@ -19,6 +19,8 @@ const CURSOR_BYTES: usize = 256;
 
 struct Kept {
     told: Cursor,
+    /// Whether a poll has a [`Turn`].
+    is_moving: bool,
     asked_at: Instant,
     _room: Claim,
 }
@@ -47,17 +49,34 @@ impl Cursors {
             all.retain(|_, kept| now < kept.asked_at + IDLE_AFTER);
             pool.take(origin, CURSOR_BYTES)
         })?;
-        all.insert(key, Kept { told: start, asked_at: now, _room: room });
+        all.insert(key, Kept { told: start, is_moving: false, asked_at: now, _room: room });
         Some(start)
     }
 
-    /// Of calls that overlap, only one succeeds, and may tell what it has found.
-    pub(super) fn advance(&self, key: Key, from: Cursor, to: Cursor) -> bool {
-        self.all().get_mut(&key).filter(|it| it.told <= from).map(|it| it.told = to).is_some()
+    /// Of polls that overlap, only one gets the turn to move the cursor on `from` there.
+    pub(super) fn take_turn(&self, key: Key, from: Cursor) -> Option<Turn<'_>> {
+        self.all().get_mut(&key).filter(|it| it.told <= from && !it.is_moving)?.is_moving = true;
+        Some(Turn { cursors: self, key, moved_to: from })
     }
 
     fn all(&self) -> MutexGuard<'_, BTreeMap<Key, Kept>> {
         self.0.lock().expect("a panic stops the process")
+    }
+}
+
+/// While it lasts, no other poll at this gateway moves that cursor.
+pub(super) struct Turn<'a> {
+    cursors: &'a Cursors,
+    key: Key,
+    /// Where it leaves the cursor.
+    pub(super) moved_to: Cursor,
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        if let Some(kept) = self.cursors.all().get_mut(&self.key) {
+            (kept.told, kept.is_moving) = (self.moved_to, false);
+        }
     }
 }
 

@@ -1,17 +1,17 @@
 //! Serves installed filters.
 //!
-//! A filter is in its id. Its *cursor*, the block up to which it has told, is in the memory of each gateway that has served it, and
-//! of the ledger's leader. A poll goes on from the later of those two. If both are lost, it fails once, and then begins again at
-//! the filter's first block, since a client can drop a repeat but cannot make up for a gap. Journal: journal/bugs/ethers-hears-events-twice.md.
+//! A filter is in its id. Its ledger keeps its *cursor*, which says how far it has told. Each gateway also remembers its own last
+//! poll, and the later of the two counts. If both are lost, a poll fails once, and the filter begins again at its first block,
+//! since a client can drop a repeat but cannot make up for a gap. Journal: journal/bugs/812-filters-lost-logs.md.
 
 use std::time::Instant;
 
-use alloy_primitives::{B256, U64};
+use alloy_primitives::{B256, U64, U256};
 use sb_client::{
     ApiError,
     eth::{Cursor, EthCall, EthError, EthMethod, EthSubscription, FilterCall, InstalledFilter},
 };
-use sb_eth::{At, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
+use sb_eth::{At, CursorMove, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
 use sb_protocol::Name;
 use serde::{Deserialize, de::DeserializeOwned};
 
@@ -19,6 +19,7 @@ use super::{
     arrival::Arrival,
     eth_calls::{CallError, read_patiently, result},
     json_rpc::{Answer, Json, json},
+    polls::Poll,
     session::{Client, Patience},
 };
 
@@ -29,53 +30,58 @@ const UNREADABLE: &str = "its ledger cannot be read just now, so ask again or us
 
 /// The move of a cursor past what a poll has found.
 pub(super) struct Advance {
-    ledger: Name,
-    key: B256,
-    from: Cursor,
-    to: Cursor,
+    pub(super) ledger: Name,
+    pub(super) key: B256,
+    pub(super) from: Cursor,
+    pub(super) to: Cursor,
 }
 
 impl Advance {
     /// Returns whether it has moved the cursor. If not, another poll has told of those blocks.
     pub(super) async fn make(self, client: &Client) -> bool {
         let Self { ledger, key, from, to } = self;
-        let has_moved = client.session.port.cursors.advance((ledger, key), from, to);
+        let Some(mut turn) = client.session.port.cursors.take_turn((ledger, key), from) else { return false };
+        let wanted = CursorMove { from: from.0, to: to.0, token: rand::random() };
+        let verdict = Chain { client, ledger }.result(EthMethod::MoveCursor { filter: key, wanted }).await;
+        // The ledger may have made the move though no answer comes, so only its refusal keeps back what was found.
+        let has_moved = !verdict.is_ok_and(|it| parse::<U256>(&it).is_zero());
         if has_moved {
-            // The leader may have heard this though no answer comes, so what was found must be told in any case.
-            let _ =
-                Chain { client, ledger }.result(EthMethod::RaiseCursor { filter: key, at_least: to.0 }).await;
+            turn.moved_to = to;
         }
         has_moved
     }
 }
 
-/// The result of a poll that has found nothing.
-pub(super) fn nothing() -> Json {
-    json(&[(); 0])
+/// What a call about a filter comes to.
+pub(super) enum Outcome {
+    Answer(Answer),
+    /// It has left its filter where it was. Its caller commits it once it is sure to send the answer.
+    Poll(Poll),
 }
 
-/// A poll leaves its filter where it was. Its caller makes the [`Advance`] once it is sure to send the answer.
 pub(super) async fn carry_out(
     client: &Client,
     (ledger, call): (Name, FilterCall),
     arrival: Arrival,
-) -> (Answer, Option<Advance>) {
-    let (chain, mut advance) = (Chain { client, ledger }, None);
+) -> Outcome {
+    let chain = Chain { client, ledger };
     let answer = match call {
         FilterCall::Install { wanted, after } => {
             chain.install(wanted, after, arrival).await.map_err(as_left_out)
         }
-        FilterCall::Changes(filter) => {
-            chain.changes(&filter, arrival).await.map_err(as_interruption).map(|(found, past_it)| {
-                advance = past_it;
-                found
-            })
-        }
+        FilterCall::Changes(filter) => match chain.changes(&filter, arrival).await {
+            Ok(poll) => return Outcome::Poll(poll),
+            Err(error) => Err(as_interruption(error)),
+        },
         FilterCall::Logs(filter) => chain.all_logs(filter, arrival).await,
         FilterCall::Uninstall(Some(filter)) => chain.uninstall(&filter, arrival).await,
         FilterCall::Uninstall(None) => Ok(json(&false)),
     };
-    (answer.map_err(|error| error.into_object(false)), advance)
+    Outcome::Answer(answer.map_err(|error| error.into_object(false)))
+}
+
+fn parse<T: DeserializeOwned>(result: &Json) -> T {
+    serde_json::from_str(result.get()).expect("this gateway has written it")
 }
 
 fn as_left_out(error: CallError) -> CallError {
@@ -117,6 +123,7 @@ impl Chain<'_> {
         let id = filter.id()?;
         // From now on, a cursor that nobody knows has been lost.
         self.told(&filter, start, Arrival::now()).await?;
+        self.advance(&filter, start, start).make(self.client).await;
         Ok(json(&id))
     }
 
@@ -135,11 +142,7 @@ impl Chain<'_> {
         self.result(EthMethod::Logs(wanted)).await
     }
 
-    async fn changes(
-        &self,
-        filter: &InstalledFilter,
-        arrival: Arrival,
-    ) -> Result<(Json, Option<Advance>), CallError> {
+    async fn changes(&self, filter: &InstalledFilter, arrival: Arrival) -> Result<Poll, CallError> {
         let told = self.told(filter, Cursor::UNKNOWN, arrival).await?;
         if told == Cursor::UNKNOWN {
             self.advance(filter, told, filter.start).make(self.client).await;
@@ -148,7 +151,7 @@ impl Chain<'_> {
         let told = told.max(filter.start);
         let mut last = self.block(newest_for(&filter.wanted), Arrival::now()).await?;
         if last == told {
-            return Ok((nothing(), None));
+            return Ok(Poll::of_nothing());
         }
         let most = if filter.wanted == EthSubscription::Heads { MAX_HEADS } else { MAX_LOG_BLOCKS };
         let after = told.number();
@@ -158,20 +161,20 @@ impl Chain<'_> {
                 last = self.block(At::Number(after + blocks), Arrival::now()).await?;
             }
             // If the chain is replaced after this, the next call finds that by `last`.
-            if blocks == 0 || self.block(At::Number(after), Arrival::now()).await? != told {
+            if blocks == 0 || !told.is_in(self.block(At::Number(told.last_number()), Arrival::now()).await?) {
                 return Err(ApiError::Forked.into());
             }
             let Some(search) = search(&filter.wanted, after + 1, after + blocks) else {
-                break nothing();
+                break Vec::new();
             };
             match self.result(search).await {
                 Err(CallError::Eth(
                     EthError::TooManyLogs { .. } | EthError::Unanswerable(Unanswerable::TooLarge),
                 )) if blocks > 1 => blocks /= 2,
-                found => break found?,
+                found => break parse(&found?),
             }
         };
-        Ok((found, Some(self.advance(filter, told, last))))
+        Ok(Poll::new(found, self.advance(filter, told, last)))
     }
 
     /// The later of the two cursors. This gateway's begins at `if_new`.
@@ -207,7 +210,7 @@ impl Chain<'_> {
 
     async fn read<T: DeserializeOwned>(&self, method: EthMethod, arrival: Arrival) -> Result<T, CallError> {
         let result = read_patiently(self.client, EthCall { ledger: self.ledger, method }, arrival).await?;
-        Ok(serde_json::from_str(result.get()).expect("this gateway has written it"))
+        Ok(parse(&result))
     }
 
     async fn result(&self, method: EthMethod) -> Result<Json, CallError> {

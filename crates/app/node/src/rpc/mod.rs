@@ -33,6 +33,7 @@ mod live_page;
 mod outbox;
 mod overload;
 mod pages;
+mod polls;
 mod port;
 mod proxies;
 mod results;

@@ -77,7 +77,10 @@ fn named(parameters: &Parameters<'_>) -> Result<Option<InstalledFilter>, EthErro
     Ok(parameters.get::<String>(0)?.parse::<Bytes>().ok().and_then(|id| InstalledFilter::with_id(&id)))
 }
 
-/// A block up to which a filter has told: its number, and then the start of its hash. So a later one is greater.
+/// How far a filter has told. A later one is greater.
+///
+/// It has the number of the last block that is told whole, and then the start of its hash. If a part of the next block is told
+/// too, 64 ones take the place of that hash, and are followed by the start of the next block's hash and the last log's index.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor(pub U256);
 
@@ -92,9 +95,29 @@ impl Cursor {
         Self(U256::from(number) << 192 | U256::from_be_slice(&hash[..24]))
     }
 
-    /// Its block's number.
+    /// That of a log in a block that may have later ones.
+    pub fn within(number: u64, hash: B256, log_index: u64) -> Self {
+        let hash = u64::from_be_bytes(*hash.first_chunk().expect("a hash is longer"));
+        Self(U256::from_limbs([log_index, hash, u64::MAX, number.saturating_sub(1)]))
+    }
+
+    /// The number of the last block that is told whole.
     pub fn number(self) -> u64 {
         self.0.as_limbs()[3]
+    }
+
+    /// The number of the last block of which anything is told.
+    pub fn last_number(self) -> u64 {
+        self.number().saturating_add(self.is_within_a_block().into())
+    }
+
+    /// Whether that block is the one whose cursor is `block`.
+    pub fn is_in(self, block: Self) -> bool {
+        if self.is_within_a_block() { self.0.as_limbs()[1] == block.0.as_limbs()[2] } else { self == block }
+    }
+
+    fn is_within_a_block(self) -> bool {
+        self.0.as_limbs()[2] == u64::MAX
     }
 }
 

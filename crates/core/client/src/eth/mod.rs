@@ -106,6 +106,11 @@ pub enum EthMethod {
         filter: B256,
         at_least: U256,
     },
+    /// For any filter. See [`sb_eth::Query::MoveCursor`].
+    MoveCursor {
+        filter: B256,
+        wanted: sb_eth::CursorMove,
+    },
     /// Any other read, with room for an answer of any length. Without this, one whose answer is unusually long
     /// fails as [over a limit](crate::ApiError::OverLimit).
     AtLength(Box<Self>),

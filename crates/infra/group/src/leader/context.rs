@@ -266,7 +266,12 @@ impl<L: Leader> Context<'_, L> {
         proposal_id
     }
 
-    /// Like [`Context::propose`], for a command that only brings the bundles in `sheets`. No slot waits for the archives to have it.
+    /// Like [`Context::propose`], for a command whose way to the archives no slot waits for.
+    pub fn propose_unhurried(&mut self, command: <L::RoleState as RoleState>::Command) -> Option<ProposalId> {
+        self.propose_bundles(Command::Own(command))
+    }
+
+    /// The same for one that brings the bundles in `sheets`.
     pub fn propose_sheets(
         &mut self,
         sheets: Vec<Arc<Sheet>>,

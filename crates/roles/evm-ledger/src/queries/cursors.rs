@@ -1,28 +1,95 @@
 //! How far each installed filter has got, so that all gateways go on from one place.
 //!
-//! This is no part of the ledger's state. It is in one replica's memory, and each gateway remembers its own last poll too.
+//! A poll moves its filter's cursor through the log, so the cursor outlasts any restart, and of polls that overlap only one
+//! succeeds. A log of format 11 takes no such entry. Cursors are then only in the leader's memory.
 
 use std::{cell::RefCell, collections::BTreeMap};
 
 use alloy_primitives::{B256, U256};
+use sb_eth::{Answer, CursorMove};
+use sb_ledger::engine::{Queried, Reply};
+use sb_protocol::wire;
+use serde::{Deserialize, Serialize};
 
 /// A cursor is forgotten once between one and two times so many others have moved.
-const CURSORS_PER_GENERATION: usize = 1 << 16;
+const CURSORS_PER_GENERATION: usize = 1 << 15;
+/// What logging a move counts for in the budget of queries, which so bounds how many strangers can have logged.
+const MOVE_US: u64 = 100;
 
-/// The newer generation, and the older.
-#[derive(Default)]
-pub(crate) struct Cursors(RefCell<[BTreeMap<B256, U256>; 2]>);
+/// A bounded map of filters: the newer generation, and the older.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Recent<V>([BTreeMap<B256, V>; 2]);
 
-impl Cursors {
-    /// Raises the cursor of `filter` to `at_least`, and returns it.
-    pub(super) fn raise(&self, filter: B256, at_least: U256) -> U256 {
-        let [newer, older] = &mut *self.0.borrow_mut();
-        let cursor = newer.get(&filter).or(older.get(&filter)).map_or(at_least, |&it| it.max(at_least));
+impl<V> Default for Recent<V> {
+    fn default() -> Self {
+        Self(Default::default())
+    }
+}
+
+impl<V> Recent<V> {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.iter().all(BTreeMap::is_empty)
+    }
+
+    fn get(&self, filter: &B256) -> Option<&V> {
+        self.0.iter().find_map(|generation| generation.get(filter))
+    }
+
+    fn insert(&mut self, filter: B256, value: V) {
+        let [newer, older] = &mut self.0;
         if newer.len() >= CURSORS_PER_GENERATION {
             *older = std::mem::take(newer);
         }
-        newer.insert(filter, cursor);
+        newer.insert(filter, value);
+    }
+}
+
+pub(crate) struct Cursors {
+    /// Each filter's last move. This is replicated.
+    pub(crate) logged: Recent<CursorMove>,
+    /// What gateways have told this replica.
+    heard: RefCell<Recent<U256>>,
+}
+
+impl Cursors {
+    pub(crate) fn new(logged: Recent<CursorMove>) -> Self {
+        Self { logged, heard: RefCell::default() }
+    }
+
+    /// Raises what this replica has heard of `filter` to `at_least`, and returns its cursor.
+    pub(super) fn raise(&self, filter: B256, at_least: U256) -> U256 {
+        let mut heard = self.heard.borrow_mut();
+        let known = heard.get(&filter).copied().max(self.logged.get(&filter).map(|last| last.to));
+        let cursor = at_least.max(known.unwrap_or_default());
+        heard.insert(filter, cursor);
         cursor
+    }
+
+    /// Has `wanted` logged, unless its cursor has moved on. Then it says whether the poll may tell what it has found.
+    pub(super) fn ask_to_move(&self, filter: B256, wanted: CursorMove, is_logged: bool) -> Queried {
+        let may_tell = match self.logged.get(&filter) {
+            _ if !is_logged => {
+                self.raise(filter, wanted.to);
+                true
+            }
+            Some(last) if *last == wanted => true,
+            // After two moves, the first may have been this one. A client can drop a repeat, but cannot make up for a gap.
+            Some(last) if last.to > wanted.from => last.from > wanted.from,
+            _ => {
+                let reply = Reply::AfterNote(wire::encode(&(filter, wanted)).into());
+                return Queried { work_us: MOVE_US, ..reply.into() };
+            }
+        };
+        Reply::Unchecked(wire::encode(&Answer::Word(U256::from(may_tell))).into()).into()
+    }
+
+    /// Applies what [`Cursors::ask_to_move`] has had logged.
+    pub(crate) fn apply(&mut self, note: &[u8]) {
+        if let Ok((filter, wanted)) = wire::decode::<(B256, CursorMove)>(note)
+            && self.logged.get(&filter).is_none_or(|last| last.to <= wanted.from)
+        {
+            self.logged.insert(filter, wanted);
+        }
     }
 }
 
@@ -32,7 +99,7 @@ mod tests {
 
     #[test]
     fn a_cursor_only_rises_and_is_forgotten_only_while_it_is_idle() {
-        let (cursors, [used, idle]) = (Cursors::default(), [1, 2].map(B256::repeat_byte));
+        let (cursors, [used, idle]) = (Cursors::new(Recent::default()), [1, 2].map(B256::repeat_byte));
         let read_both = |at_least| [used, idle].map(|filter| cursors.raise(filter, at_least));
         assert_eq!([U256::ONE, U256::ZERO].map(read_both), [[U256::ONE; 2]; 2]);
         for other in 0..3 * CURSORS_PER_GENERATION {

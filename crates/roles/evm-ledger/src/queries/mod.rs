@@ -10,11 +10,11 @@ mod history;
 mod state;
 
 use bytes::Bytes;
-pub(crate) use cursors::Cursors;
+pub(crate) use cursors::{Cursors, Recent};
 use sb_eth::{Answer, Heads, Info, Query, Unanswerable};
 use sb_evm::Key;
 use sb_ledger::engine::{Queried, Reply};
-use sb_protocol::wire;
+use sb_protocol::{format::since, wire};
 use sb_store::Store;
 
 use crate::engine::EvmEngine;
@@ -48,7 +48,11 @@ impl EvmEngine {
             Query::Logs(filter) => self.logs(store, filter),
             Query::FreeNonce { account, is_pending } => self.free_nonce(account, is_pending),
             Query::RaiseCursor { filter, at_least } => {
-                now(Answer::Word(self.cursors.raise(filter, at_least)))
+                Reply::Unchecked(wire::encode(&Answer::Word(self.cursors.raise(filter, at_least))).into())
+            }
+            Query::MoveCursor { filter, wanted } => {
+                let is_logged = self.evm.config().format >= since::LOGGED_CURSORS;
+                return self.cursors.ask_to_move(filter, wanted, is_logged);
             }
             Query::UsedNonces(nonces) => self.used_nonces(&nonces),
             Query::HasLanded { hash } => self.has_landed(store, hash),
@@ -87,6 +91,7 @@ pub(crate) fn denial(question: &[u8]) -> Option<Bytes> {
         | Query::BlockHeads { .. }
         | Query::TransactionAt { .. }
         | Query::RaiseCursor { .. }
+        | Query::MoveCursor { .. }
         | Query::Logs(_) => return None,
     };
     Some(wire::encode(&answer).into())

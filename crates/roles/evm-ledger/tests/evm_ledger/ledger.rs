@@ -63,7 +63,8 @@ impl Replica {
 
     pub(crate) fn ask_bytes(&self, question: &[u8]) -> Result<Answer, No> {
         let bytes = match self.engine.query(&self.store, question, u64::MAX).reply {
-            Reply::Now(bytes) => bytes,
+            Reply::Now(bytes) | Reply::Unchecked(bytes) => bytes,
+            Reply::AfterNote(_) => panic!("only a leader logs"),
             Reply::FromDisk(read) => read().unwrap(),
             Reply::InDoubt => return Err(No::InDoubt),
             Reply::NotYet => return Err(No::NotYet),

@@ -12,7 +12,7 @@ use sb_eth::{
 };
 use sb_group::{Request, Response};
 use sb_host::Host;
-use sb_protocol::wire;
+use sb_protocol::{format::since, wire};
 
 use super::{Chain, done, logs, views};
 use crate::plans::{Heard, MISFIT, Plan, encoded_bytes};
@@ -98,6 +98,10 @@ pub(super) fn plan(host: &mut dyn Host, chain: Chain, method: EthMethod) -> Plan
         ),
         // A gateway that counted alone would tell everything again after each restart.
         EthMethod::RaiseCursor { filter, at_least } => chain.read(Query::RaiseCursor { filter, at_least }, word),
+        EthMethod::MoveCursor { filter, wanted } if host.format() < since::LOGGED_CURSORS => {
+            chain.read(Query::RaiseCursor { filter, at_least: wanted.to }, move |_| word(Answer::Word(U256::ONE)))
+        }
+        EthMethod::MoveCursor { filter, wanted } => chain.read(Query::MoveCursor { filter, wanted }, word),
         EthMethod::AtLength(read) => plan(host, Chain { is_read_at_length: true, ..chain }, *read),
         EthMethod::Send(_) | EthMethod::SendForReceipt(_) => unreachable!("these are no reads"),
     }

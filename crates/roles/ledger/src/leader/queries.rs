@@ -2,15 +2,19 @@
 //!
 //! Like any read, one that hangs on an open part waits briefly, and then hears *in doubt*.
 
-use std::mem;
+use std::{collections::VecDeque, mem};
 
 use bytes::Bytes;
 use sb_group::{Call, FairQueue, Request, Response, Trouble};
 use sb_host::Point;
 use sb_protocol::{Address, NodeId};
+use sb_replica::ProposalId;
 
 use super::{Context, nonces::SavedNonces, readers::patience_ms};
-use crate::engine::{Queried, Reply};
+use crate::{
+    LedgerCommand,
+    engine::{Queried, Reply},
+};
 
 /// Queries get so many microseconds of each millisecond...
 const US_PER_MS: u64 = 250;
@@ -42,10 +46,12 @@ struct Query {
 
 #[derive(Default)]
 pub(super) struct Queries {
-    /// Those that wait for the budget. Their callers' allowances bound these, and the next.
+    /// Those that wait for the budget. Their callers' allowances bound these, and the next two.
     queued: FairQueue<NodeId, Query>,
     /// Those that wait for a change of the state, each with what it hears if none frees it.
     waiting: Vec<(Query, Trouble)>,
+    /// Those whose notes are being logged, in order.
+    noting: VecDeque<(ProposalId, Query)>,
     /// The uptime at which to look for overdue ones, while there may be any queries.
     due_ms: Option<u64>,
     /// The work that the budget had yet to make up for at the uptime `counted_ms`.
@@ -69,6 +75,12 @@ impl Queries {
     /// Asks again those that a cut, a seal or a certificate may have freed.
     pub(super) fn retry(&mut self, cx: &mut Context) {
         mem::take(&mut self.waiting).into_iter().for_each(|(query, _)| self.start(cx, query));
+    }
+
+    pub(super) fn noted(&mut self, cx: &mut Context, proposal_id: Option<ProposalId>) {
+        if let Some((_, query)) = self.noting.pop_front_if(|(logged, _)| Some(*logged) == proposal_id) {
+            self.ask(cx, query);
+        }
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
@@ -137,7 +149,10 @@ impl Queries {
             false => Response::Trouble(Trouble::TooLong),
         };
         match reply {
-            Reply::Now(answer) => cx.answer(query.call, response(answer)),
+            Reply::Now(answer) | Reply::Unchecked(answer) => cx.answer(query.call, response(answer)),
+            Reply::AfterNote(note) => {
+                self.noting.extend(cx.propose_unhurried(LedgerCommand::Note(note)).map(|it| (it, query)));
+            }
             Reply::FromDisk(read) => cx.answer_from_disk(query.call, move || read().map(&response)),
             Reply::InDoubt => self.waiting.push((query, Trouble::InDoubt)),
             Reply::NotYet => self.waiting.push((query, Trouble::NotFound)),

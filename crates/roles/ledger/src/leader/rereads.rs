@@ -23,7 +23,7 @@ pub(super) fn reread(
         }),
         Request::Part(id) if !is_part_in_doubt(chain, id) => machine.statuses.in_memory(id).map(part_status),
         Request::Query { question, .. } => match chain.engine().query(store, question, u64::MAX).reply {
-            Reply::Now(answer) => Some(Response::Queried { as_of, answer }),
+            Reply::Now(answer) | Reply::Unchecked(answer) => Some(Response::Queried { as_of, answer }),
             _ => chain.engine().has_forgotten(question).then_some(Response::FORGOTTEN),
         },
         Request::Judge { ids, .. } => {

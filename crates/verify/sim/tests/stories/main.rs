@@ -14,6 +14,7 @@ mod empty_builder;
 mod evm;
 mod failover;
 mod false_commits;
+mod filters;
 mod forked_ledger;
 mod founding;
 mod gathering;
