@@ -16,6 +16,8 @@
 - A response that tells of logs has at most 9 MiB. The polls of a batch share that: each gets an equal part, and what idle ones leave. A cursor can stand inside a block, so one long block takes several polls.
 - From format 12 a poll moves its cursor through the ledger's log, and only from where it found it. Its token lets the gateway repeat the question.
   Each move counts as 100 µs of the leader's budget for queries, which bounds them to 2,500 a second. The ledger keeps at most 65,536 cursors, in its checkpoint's head.
+- A restore takes the cursors back with the log, so it marks each as replaced, and its filter fails for good. An independent test of the operator's tools had found that a filter
+  from before the backup went on, and its client kept payments that were lost.
 - A gateway lets one poll of a filter ask at a time. With its own cursor moved first, a poll that the ledger refused would skip logs. With it moved afterwards, a later poll could overtake.
 
 | other ways, only reasoned | why not |

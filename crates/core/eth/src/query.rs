@@ -93,6 +93,11 @@ pub struct CursorMove {
     pub token: u64,
 }
 
+impl CursorMove {
+    /// Where a restore leaves each cursor. Only that of an uninstalled filter is greater.
+    pub const REPLACED: U256 = U256::MAX.wrapping_sub(U256::ONE);
+}
+
 /// The fields that were added to the first form of a query. If any is set, they follow the rest of the query.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Additions {

@@ -298,6 +298,10 @@ impl Engine for EvmEngine {
         self.cursors.apply(note);
     }
 
+    fn was_restored(&mut self) {
+        self.cursors.mark_replaced();
+    }
+
     fn tells_of_state(&self, answer: &[u8]) -> bool {
         use sb_eth::Answer::{Code, Ran, Simulated, SimulatedWithCause, UsedNonces, Word};
         match wire::decode(answer) {

@@ -24,7 +24,7 @@ use super::{
 };
 
 const LOST: &str = "how far it had got is forgotten, so it will tell all again from its first block";
-const REPLACED: &str = "a restore has replaced a block that it has told of, so install another";
+const REPLACED: &str = "a restore may have replaced a block that it has told of, so install another";
 const PRUNED: &str = "the last block that it has told of is pruned, so install another";
 const UNREADABLE: &str = "its ledger cannot be read just now, so ask again or use eth_getLogs";
 
@@ -144,6 +144,9 @@ impl Chain<'_> {
 
     async fn changes(&self, filter: &InstalledFilter, arrival: Arrival) -> Result<Poll, CallError> {
         let told = self.told(filter, Cursor::UNKNOWN, arrival).await?;
+        if told.0 == CursorMove::REPLACED {
+            return Err(ApiError::Forked.into());
+        }
         if told == Cursor::UNKNOWN {
             self.advance(filter, told, filter.start).make(self.client).await;
             return Err(EthError::FilterInterrupted(LOST).into());

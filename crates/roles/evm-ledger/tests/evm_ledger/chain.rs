@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use sb_eth::{Answer, At, Query};
+use alloy_primitives::{B256, U256};
+use sb_eth::{Answer, At, CursorMove, Query};
 use sb_group::{Command, Configuration, GroupMachine, OutsideTime, PartVerdict, SealCheck, Tidy};
 use sb_host::MemoryDisk;
 use sb_ledger::{
@@ -174,6 +175,32 @@ fn a_head_names_its_format_from_format_11_and_is_read_back_whole_in_each() {
         assert_eq!(sb_protocol::wire::split_version(&head).unwrap().0, version);
         assert_eq!(sb_group::Reached::by(&head, []).time_ms, chain.machine.time_ms);
         assert!(chain.restart() == head, "format {format}");
+    }
+}
+
+#[test]
+fn a_restore_ends_every_filter_and_an_override_ends_none() {
+    let (filter, wanted) = (B256::ZERO, CursorMove { from: U256::ZERO, to: U256::ONE, token: 1 });
+    for (restored, expected) in [(false, wanted.to), (true, CursorMove::REPLACED)] {
+        let mut chain = Chain::found(12);
+        let ask = |chain: &Chain, query: Query| {
+            chain.machine.core.engine().query(&chain.store, &query.encode(), 0).reply
+        };
+        let Reply::AfterNote(note) = ask(&chain, Query::MoveCursor { filter, wanted }) else {
+            panic!("a move is logged")
+        };
+        chain.log(Command::Own(LedgerCommand::Note(note)));
+
+        let file = serde_json::json!({ "format": { "number": 12 }, "restored": restored }).to_string().into();
+        let network = Arc::new(Network { revision: 2, ..Network::clone(&chain.network) });
+        chain.log(Command::Configure(Configuration { file, ..network.into() }.into()));
+        chain.log(Command::Lost { singles: Vec::new(), is_complete: false, has_forked: false });
+        chain.restart();
+        let Reply::Unchecked(cursor) = ask(&chain, Query::RaiseCursor { filter, at_least: U256::ZERO })
+        else {
+            panic!("a cursor is read at once")
+        };
+        assert_eq!(cursor, sb_protocol::wire::encode(&Answer::Word(expected)));
     }
 }
 
