@@ -44,6 +44,15 @@ impl From<Reason> for Halt {
     }
 }
 
+/// What an [early single](crate::run_early_single) has relied on, besides what its [`Effects`] show.
+#[derive(Debug, Default)]
+pub struct Reliance {
+    /// For each credit under a ceiling of its rules, the most that the counter may hold before the single.
+    pub ceilings: Vec<(Key, u64)>,
+    /// Whether its rules went on after a [`Halt`]. It may then rely on a counter being too low or too high.
+    pub has_halted: bool,
+}
+
 /// A part's window on the state. Each step sees the effects of the steps before it.
 pub struct Access<'a> {
     state: &'a dyn State,
@@ -59,8 +68,8 @@ pub struct Access<'a> {
     pub(crate) may_overwrite: bool,
     /// When the part's bundle expires, in seconds since 1970.
     pub(crate) expires_at: u32,
-    /// Only for an [early single](crate::run_early_single): the counters that it has kept under a ceiling of its rules.
-    pub(crate) capped: Option<Vec<Key>>,
+    /// Only for an early single.
+    pub(crate) reliance: Option<Reliance>,
 }
 
 impl<'a> Access<'a> {
@@ -87,7 +96,7 @@ impl<'a> Access<'a> {
             declared: None,
             may_overwrite: false,
             expires_at: 0,
-            capped: None,
+            reliance: None,
         }
     }
 
@@ -127,20 +136,20 @@ impl<'a> Access<'a> {
             Some(&Effect::Add(so_far)) => i128::from(so_far) + amount,
             _ => amount,
         };
-        if let Some(capped) = &mut self.capped {
+        if let Some(Reliance { ceilings, .. }) = &mut self.reliance {
             // Effects are net, so they would not show all that it needs of a counter that it takes both up and down.
             if (delta - amount).signum() * amount.signum() < 0 && !Bug::EarlySingleIsNet.is_planted() {
-                return Err(Halt::Depends);
+                return Err(self.halt(Halt::Depends));
             }
-            capped.extend((most < MAX_AMOUNT).then_some(key));
+            ceilings.extend((most < MAX_AMOUNT).then(|| (key, (i128::from(most) - delta).max(0) as u64)));
         }
         let range = self.state.counter_to_change(&key, delta, most);
         let (low, high) = (i128::from(range.low) + delta, i128::from(range.high) + delta);
         if high < 0 || low > most.into() {
-            return Err(Halt::No(otherwise));
+            return Err(self.halt(Halt::No(otherwise)));
         }
         if (low < 0 && -low > (self.unspent)(&key).into()) || high > most.into() {
-            return Err(Halt::Depends);
+            return Err(self.halt(Halt::Depends));
         }
         if low < 0 {
             self.shortfalls.push((key, -low as u64));
@@ -156,7 +165,7 @@ impl<'a> Access<'a> {
         let value = match self.own_change(&key).map(|at| &self.effects[at].1) {
             Some(Effect::Write(value)) => value.clone(),
             _ => {
-                let value = self.state.cell(&key).certain().ok_or(Halt::Depends)?.clone();
+                let value = self.state.cell(&key).certain().ok_or_else(|| self.halt(Halt::Depends))?.clone();
                 self.effects.push((key, Effect::Read));
                 value
             }
@@ -187,6 +196,12 @@ impl<'a> Access<'a> {
     /// Empties a cell, which then takes no room.
     pub fn delete(&mut self, key: Key) -> Result<(), Halt> {
         self.write(key, &())
+    }
+
+    /// Notes a `halt` that hangs on the state, since rules may ignore it.
+    fn halt(&mut self, halt: Halt) -> Halt {
+        self.reliance.iter_mut().for_each(|it| it.has_halted = true);
+        halt
     }
 
     fn check_declared(&self, key: &Key) -> Result<(), Reason> {

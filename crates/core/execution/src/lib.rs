@@ -26,7 +26,7 @@ mod rules;
 mod scratch;
 pub mod size;
 
-pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES};
+pub use access::{Access, Effect, Effects, Halt, MAX_CELL_BYTES, Reliance};
 pub use authority::{Authority, Governed};
 pub use chained::{Chained, Credits, Loan, Shortfalls};
 pub use contained::{is_panic_contained, unless_it_panics};

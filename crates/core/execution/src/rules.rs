@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use sb_protocol::{Address, Bundle, Failure, Genesis, Name, Network, Payment, Refusal, Step, action::kind};
 
-use crate::{Access, Effects, Governed, Halt, Key, Keys, State, contained::Contained, kinds};
+use crate::{Access, Effects, Governed, Halt, Key, Keys, Reliance, State, contained::Contained, kinds};
 
 /// What the steps on one kind of ledger mean. Each method must be a pure function.
 pub trait Rules: Send + Sync {
@@ -24,9 +24,8 @@ pub trait Rules: Send + Sync {
         false
     }
 
-    /// Whether its singles may [run early](run_early_single), and so before parts that the chain replays before them. Say
-    /// so only if each step passes on every [`Halt`] that it gets, and if all steps keep a counter under the same ceiling
-    /// for as long as the cells that they read stay the same.
+    /// Whether its singles may [run early](run_early_single), and so before parts that the chain replays before them. The
+    /// ledger records all that such a single asks of its [`Access`], so this is safe for any rules.
     fn allows_early_singles(&self) -> bool {
         false
     }
@@ -231,19 +230,19 @@ pub fn run_single_on_keys(
 }
 
 /// The effects of a single that succeeds whichever way the open parts go, unless it both debits and credits one counter.
-/// With them come the counters that it has kept under a ceiling of its rules. It will succeed on any other state too in
-/// which its cells are the same, and its effects leave each counter within its bounds.
+/// It will do the same on any other state in which its cells are the same, its effects leave each counter within its
+/// bounds, and its [`Reliance`] holds.
 pub fn run_early_single(
     rules: &dyn Rules,
     single: &Bundle,
     ledger: Name,
     state: &dyn State,
     keys: &[Keys],
-) -> Option<(Effects, Vec<Key>)> {
+) -> Option<(Effects, Reliance)> {
     let mut access = Access::for_single(state);
-    access.capped = Some(Vec::new());
+    access.reliance = Some(Reliance::default());
     run_steps(rules, single, ledger, &mut access, in_turn(keys)).ok()?;
-    Some((access.effects, access.capped?))
+    Some((access.effects, access.reliance?))
 }
 
 fn in_turn<'a>(keys: &'a [Keys]) -> impl FnMut(&Step, Option<Payment>) -> &'a Keys {

@@ -67,6 +67,8 @@ pub mod since {
 
     /// A ledger logs its engine's notes, by which an EVM ledger keeps the cursors of installed filters.
     pub const LOGGED_CURSORS: u16 = 12;
+    /// A ledger keeps the ceilings that early singles have relied on, and a single that went on after a halt is not early.
+    pub const EARLY_CEILINGS: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -4,9 +4,14 @@
 use std::{mem, ops::Add};
 
 use hashbrown::HashSet;
-use sb_protocol::{Bundle, BundleId, CheckedBundle, Load, Status};
+use sb_protocol::{
+    Bundle, BundleId, CheckedBundle, Load, Status,
+    action::{SET_LIMIT, kind},
+    format::since,
+};
 
 use super::{Context, nonces::Nonces};
+use crate::LedgerCommand;
 
 /// A cut that runs contracts should end within this much of its slot. Fuel bounds its work, but not the machine's speed.
 const CUT_PERCENT: u64 = 50;
@@ -47,6 +52,8 @@ struct Singles {
     load_with_data: Load<2>,
     /// The sum of [`reserved_for`].
     reserved: usize,
+    /// How many of them [may move a ceiling](may_move_ceiling).
+    ceiling_movers: usize,
 }
 
 impl Singles {
@@ -63,6 +70,7 @@ impl Singles {
             load: Load::from_iter([weight]),
             load_with_data: Load::from_iter([weight]),
             reserved,
+            ceiling_movers: may_move_ceiling(cx, &single.bundle).into(),
         }
     }
 }
@@ -70,6 +78,15 @@ impl Singles {
 /// The time that a cut must keep for `single`, as the weight of payments that take as long.
 fn reserved_for(cx: &Context, single: &Bundle) -> usize {
     single.weight() * if cx.core().engine().may_loop(single) { LOOP_FACTOR } else { 1 }
+}
+
+/// Whether `single` may lower a ceiling and put it back, in a format whose ledgers would not notice that. No single may then
+/// run early beside it, since a part could fill the counter, and so make an early single fail on replay.
+fn may_move_ceiling(cx: &Context, single: &Bundle) -> bool {
+    let is_built_in = || cx.network.ledger(cx.group).is_some_and(|it| kind::ALL.contains(&it.kind));
+    cx.format() < since::EARLY_CEILINGS
+        && cx.core().engine().has_early_singles()
+        && (single.steps.iter().any(|step| step.action == SET_LIMIT) || !is_built_in())
 }
 
 impl Add for Singles {
@@ -81,6 +98,7 @@ impl Add for Singles {
             load: self.load + other.load,
             load_with_data: self.load_with_data + other.load_with_data,
             reserved: self.reserved + other.reserved,
+            ceiling_movers: self.ceiling_movers + other.ceiling_movers,
         }
     }
 }
@@ -110,7 +128,8 @@ impl Admission {
     }
 
     pub(super) fn fits(&self, cx: &Context, single: &Bundle) -> bool {
-        let Singles { count, load, load_with_data, reserved } = self.logged + self.behind_cut + self.gathered;
+        let Singles { count, load, load_with_data, reserved, .. } =
+            self.logged + self.behind_cut + self.gathered;
         let (weight, bound) = (single.weight(), cx.core().max_own_weight());
         count < cx.settings.policy.block_size().singles as usize
             && self.pace.limit.is_none_or(|limit| load.total() + weight <= limit)
@@ -141,9 +160,19 @@ impl Admission {
         self.ids.contains(id)
     }
 
-    pub(super) fn take(&mut self, cx: &Context, single: &CheckedBundle) {
+    pub(super) fn take(&mut self, cx: &mut Context, single: &CheckedBundle) {
+        let taken = Singles::of(cx, single);
+        let may_run_early = self.allows_early_singles() || cx.core().max_early_singles() > 0;
+        if taken.ceiling_movers > 0 && self.gathered.ceiling_movers == 0 && may_run_early {
+            cx.propose(LedgerCommand::AllowEarly { max_singles: 0 });
+        }
         self.ids.insert(single.id);
-        self.gathered = self.gathered + Singles::of(cx, single);
+        self.gathered = self.gathered + taken;
+    }
+
+    /// Whether it is safe for all the singles that have been taken in to run early.
+    pub(super) fn allows_early_singles(&self) -> bool {
+        (self.logged + self.behind_cut + self.gathered).ceiling_movers == 0
     }
 
     /// The chain knows these now. Where singles run early, that keeps the set small enough for the processor's cache.

@@ -90,7 +90,7 @@ impl LinkOfRounds {
             self.settled.push(Arc::new(places.into()));
         }
         let LinkSummary { open, void, committed, first, .. } = &mut self.summary;
-        *open -= settled.void + settled.committed;
+        *open = rounds.iter().flat_map(Section::open_parts).count() as u32;
         *void += settled.void;
         *committed += settled.committed;
         *first += settled.first;
@@ -182,17 +182,17 @@ impl LedgerState {
         }
     }
 
-    /// Lets the later rounds of the block at `height` have the room of so many void `parts`, which have this `weight`.
+    /// Lets the later rounds of the block at `height` have the room of its void parts. The latest have this `weight`.
     ///
     /// Otherwise bundles that another ledger keeps putting off would fill this one's blocks. Running them was work, though,
     /// so at most one block's weight is given back.
-    pub(super) fn give_back_room(&mut self, height: u64, parts: usize, weight: usize) {
+    pub(super) fn give_back_room(&mut self, height: u64, weight: usize) {
         let most = self.max_linked_weight();
         let block = self.head.unsealed.as_mut().filter(|block| block.base.height == height);
         if let Some((block, link)) = block.zip(self.rounds.links.get_mut(&height)) {
-            let weight = weight.min(most - link.given_back);
+            let weight = weight.min(most.saturating_sub(link.given_back));
             link.given_back += weight;
-            block.give_back(parts, weight);
+            block.give_back((link.summary.open + link.summary.committed) as usize, weight);
         }
     }
 

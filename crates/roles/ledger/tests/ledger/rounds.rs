@@ -9,9 +9,9 @@ use sb_execution::{
 use sb_group::{Message, Request, Response, Trouble};
 use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
-    Base, BundleId, Certificate, CheckedBundle,
+    Base, Bundle, BundleId, Certificate, CheckedBundle,
     Decision::{self, Committed, Void},
-    LinkAt, Name, PartStatus, Reason, RoundVote, Status, Step, Veto,
+    LinkAt, Name, PartStatus, Reason, RoundVote, Status, Step, Veto, action,
     format::Format,
     root, round_number,
 };
@@ -26,10 +26,14 @@ const BOTH: [Name; 2] = [CASH, TICKETS];
 
 /// Ledgers with one builder group and rounds, at the start of a slot.
 pub(crate) fn start() -> Net {
+    start_in(Format::newest().number)
+}
+
+fn start_in(format: u16) -> Net {
     let mut network = network();
     network.builders.truncate(1);
-    let mut net = Net::start_on(network, &Rulebook::standard());
-    net.set_round_ms(40);
+    let mut net = Net::start_in(format, network, &Rulebook::standard());
+    net.set_round_ms_in(format, 40);
     net
 }
 
@@ -55,9 +59,13 @@ fn end_of(round: &Link, ledger: Name, parts: &[(&CheckedBundle, Decision)]) -> C
 impl Net {
     /// Restarts the ledgers with this setting, and waits for a slot that has it.
     fn set_round_ms(&mut self, round_ms: u64) {
+        self.set_round_ms_in(Format::newest().number, round_ms);
+    }
+
+    fn set_round_ms_in(&mut self, format: u16, round_ms: u64) {
         for ledger in LEDGERS {
             self.node(ledger).round_ms = round_ms;
-            self.restart_in(ledger, Format::newest().number);
+            self.restart_in(ledger, format);
         }
         self.wait_ms(1000);
         self.next_slot();
@@ -507,4 +515,76 @@ fn the_answer_to_a_save_tells_an_early_single_from_its_repeats() {
     assert_eq!(ran, [false, true, false]);
     assert!(matches!(verdicts[1], Ok((_, Status::Applied { .. }))) && verdicts[1] == verdicts[2]);
     assert!(matches!(net.ask(gateway(), CASH, save), Response::Saved(again) if again == verdicts));
+}
+
+#[test]
+fn a_part_and_a_sale_under_a_limit_that_is_put_back_do_not_both_land() {
+    for format in [11, Format::newest().number] {
+        let (mut net, show) = (start_in(format), Name::new("show"));
+        let step =
+            |action, amount| Step { asset: show, amount, ..Step::new(TICKETS, action, ISSUER.address()) };
+        let create =
+            Step { price: 1, accepts: vec![action::kind::PAYMENTS], ..step(action::CREATE_EVENT, 100) };
+        let create = net.sign(&ISSUER, vec![create, step(action::SET_LIMIT, 4)]);
+        net.save(&create).unwrap();
+        (0..3).for_each(|_| _ = net.next_slot());
+
+        let sale = Step { to: ALICE.address(), ..step(action::SELL_TICKET, 2) };
+        let sale = net.sign(&ISSUER, vec![step(action::SET_LIMIT, 2), sale, step(action::SET_LIMIT, 4)]);
+        let is_early = matches!(net.save(&sale), Ok(Status::Applied { .. }));
+        let pay = Step::transfer(CASH, ALICE.address(), ISSUER.address(), 2);
+        let purchase = net.sign(&ALICE, vec![pay, Step::buy_ticket(TICKETS, ALICE.address(), show, 2, 1)]);
+        let is_held = net.round(0, &[&purchase]).vetoes(TICKETS).is_empty();
+        assert_eq!((is_early, is_held), (format > 11, format == 11), "in format {format}");
+
+        (0..3).for_each(|_| _ = net.next_slot());
+        let other = Step { asset: Name::new("other"), ..create.bundle.steps[0].clone() };
+        let other = net.sign(&ISSUER, vec![other]);
+        assert!(matches!(net.save(&other), Ok(Status::Applied { .. })), "singles run early again");
+    }
+}
+
+#[test]
+fn a_leader_looks_ahead_beside_thousands_of_huge_singles_that_depend_on_a_part() {
+    let (mut net, most) = (start(), sb_protocol::MAX_AMOUNT);
+    let issue =
+        Step { to: ALICE.address(), amount: most - 1000, ..Step::new(CASH, action::ISSUE, ISSUER.address()) };
+    let issue = net.sign(&ISSUER, vec![issue]);
+    net.save(&issue).unwrap();
+    net.next_slot();
+    let open = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.round(0, &[&open]);
+
+    let payee = |number: u16| sb_protocol::Address(number.to_be_bytes().repeat(10).try_into().unwrap());
+    for first in [1, 1001, 2001] {
+        let spend_all = |number| vec![Step::transfer(CASH, ALICE.address(), payee(number), most - 900)];
+        let bundles =
+            (first..first + 1000).map(|number| net.sign(&ALICE, spend_all(number)).to_signed()).collect();
+        net.ask(
+            gateway(),
+            CASH,
+            Request::Save { bundles, watch: false, within_ms: Vec::new(), senders: Vec::new() },
+        );
+    }
+    assert_eq!(net.chain(CASH).singles_waiting(), 3000);
+
+    let ahead = net.ahead(CASH, &[Money::balance(ALICE.address())]);
+    assert_eq!(ahead, [(0, View::Counter(Range { low: 0, high: most - 900 }))]);
+}
+
+#[test]
+fn a_cell_that_a_saved_single_may_not_put_back_counts_as_changed() {
+    let mut net = start_without_early_singles();
+    let open = net.sign(&ALICE, checkout(&ALICE, 1));
+    net.round(0, &[&open]);
+    let govern = |action| Step { to: BOB.address(), ..Step::new(CASH, action, ISSUER.address()) };
+    let grant = net.sign(&ISSUER, vec![govern(action::GRANT)]);
+    // It succeeds only if the open part is void.
+    let spend = Step::transfer(CASH, ALICE.address(), SHOP, 100);
+    let revoke = Bundle { steps: vec![govern(action::REVOKE), spend], ..grant.bundle.clone() };
+    let revoke = CheckedBundle::new(grant.id, revoke, Default::default());
+
+    let mut ahead = sb_ledger::engine::Ahead::default();
+    net.chain(CASH).engine().foresee(&[&grant, &revoke], &mut ahead);
+    assert!(ahead.unsure.contains(&sb_execution::Authority::grant(BOB.address())));
 }

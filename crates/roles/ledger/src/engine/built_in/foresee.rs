@@ -1,6 +1,6 @@
 //! Tries the saved singles ahead of their cut, and keeps only what they may change.
 
-use sb_execution::{CellView, Effect, Key, Keys, Range, State, Verdict, run_single_on_keys};
+use sb_execution::{CellView, Key, Keys, Range, State, Verdict, run_single_on_keys};
 use sb_group::Change;
 use sb_protocol::CheckedBundle;
 
@@ -30,7 +30,7 @@ impl State for After<'_> {
     }
 
     fn cell(&self, key: &Key) -> CellView {
-        self.1.holds.over_cell(key, self.0.cell(key))
+        self.1.over_cell(key, self.0.cell(key))
     }
 }
 
@@ -68,18 +68,13 @@ impl RulesEngine {
             |state: &dyn State| run_single_on_keys(&*self.rules, &single.bundle, self.ledger, state, keys);
         let state = After(&self.state, ahead);
         match run_on(&state) {
-            Verdict::Yes(mut effects) => {
-                effects.retain(|(key, effect)| {
-                    let &mut Effect::Add(delta) = effect else { return true };
-                    *ahead.net.entry(*key).or_default() += delta;
-                    false
-                });
-                ahead.holds.hold(&effects);
-            }
-            Verdict::No(_) => {}
+            Verdict::Yes(effects) => ahead.add(effects, true),
+            Verdict::No(_) if !keys.iter().flatten().any(|key| ahead.unsure.contains(key)) => {}
+            // An earlier single whose effects are unknown may give this one what it lacks.
+            Verdict::No(_) => ahead.unsure.extend(keys.iter().flatten()),
             // Singles that compete for the last seats are no help to a bundle that wants one too.
             Verdict::Depends(_) => match run_on(&AtBest(&state)) {
-                Verdict::Yes(effects) => ahead.holds.hold(&effects),
+                Verdict::Yes(effects) => ahead.add(effects, false),
                 _ => ahead.unsure.extend(keys.iter().flatten()),
             },
         }

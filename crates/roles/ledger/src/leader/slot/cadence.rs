@@ -99,7 +99,7 @@ impl Cadence {
         cx.propose_landing(LedgerCommand::FinishCut { height, outside_time });
     }
 
-    pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64) {
+    pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64, allows_early: bool) {
         (self.slot, self.start_ms) = (slot, start_ms(cx, slot));
         let (now_ms, slot_ms) = (cx.host.uptime_ms() as i64, cx.network.slot_ms);
         let all_spare_ms = now_ms - (SPARE_CUTS * slot_ms) as i64;
@@ -112,7 +112,8 @@ impl Cadence {
         let max_singles = cx.settings.policy.block_size().singles;
         let runs_early = cx.round_ms() > 0
             && cx.core().engine().has_early_singles()
-            && cx.settings.policy.runs_singles_early();
+            && cx.settings.policy.runs_singles_early()
+            && allows_early;
         let max_early = if runs_early { max_singles } else { 0 };
         if max_early != cx.core().max_early_singles() {
             cx.propose(LedgerCommand::AllowEarly { max_singles: max_early });

@@ -13,7 +13,7 @@ use sb_execution::{
     run_early_single, run_on_keys,
     size::{COUNTER_BYTES, SizedState, cap_bytes, cell_bytes},
 };
-use sb_protocol::{CheckedBundle, sabotage::Bug};
+use sb_protocol::{CheckedBundle, format::since, sabotage::Bug};
 use sb_store::Store;
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +66,8 @@ impl RulesEngine {
         max_bytes: u64,
     ) -> bool {
         let ran = run_early_single(&*self.rules, &single.bundle, self.ledger, &self.state, keys);
-        let Some((effects, capped)) = ran else {
+        let is_recorded = self.format >= since::EARLY_CEILINGS;
+        let Some((effects, reliance)) = ran.filter(|(_, it)| !(it.has_halted && is_recorded)) else {
             self.early.wanted.note_single(Use::guessed(keys));
             return false;
         };
@@ -78,7 +79,7 @@ impl RulesEngine {
             self.early.wanted.note_single(Use::all(&effects));
             return false;
         }
-        self.state.traces.add(&self.state.values, &effects, &capped);
+        self.state.traces.add(&self.state.values, &effects, &reliance.ceilings, is_recorded);
         self.state.values.apply(store, &single.id, &effects);
         true
     }

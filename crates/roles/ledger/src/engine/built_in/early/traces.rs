@@ -37,7 +37,14 @@ struct Swing {
     above: u64,
     /// Whether a single has relied on a ceiling of its rules.
     is_capped: bool,
+    /// The most that its present value may become, if each single is to stay under the ceiling that it has met.
+    /// A checkpoint has it apart, as one of the [`Ceilings`].
+    #[serde(skip)]
+    ceiling: Option<u64>,
 }
+
+/// Each [`Swing::ceiling`], with its counter's place in the traces. Format 11 has none.
+pub(crate) type Ceilings = Vec<(usize, u64)>;
 
 impl Traces {
     pub(crate) fn is_empty(&self) -> bool {
@@ -51,13 +58,32 @@ impl Traces {
         }
     }
 
-    /// Call it before the `effects` are applied to the `values`.
-    pub(super) fn add(&mut self, values: &impl State, effects: &Effects, capped: &[Key]) {
+    pub(crate) fn ceilings(&self) -> Ceilings {
+        self.counters.values().enumerate().filter_map(|(at, swing)| Some((at, swing.ceiling?))).collect()
+    }
+
+    pub(crate) fn with_ceilings(mut self, ceilings: Ceilings) -> Self {
+        ceilings.into_iter().for_each(|(at, ceiling)| self.counters[at].ceiling = Some(ceiling));
+        self
+    }
+
+    /// Call it before the `effects` are applied to the `values`. The `ceilings` are those of the single's
+    /// [`Reliance`](sb_execution::Reliance). Unless it `keeps_ceilings`, it notes only which counters have one.
+    pub(super) fn add(
+        &mut self,
+        values: &impl State,
+        effects: &Effects,
+        ceilings: &[(Key, u64)],
+        keeps_ceilings: bool,
+    ) {
         for (key, effect) in effects {
             if let &Effect::Add(delta) = effect {
-                let Swing { net, below, above, is_capped } = self.counters.entry(*key).or_default();
+                let Swing { net, below, above, is_capped, ceiling } = self.counters.entry(*key).or_default();
+                let met = ceilings.iter().filter(|it| it.0 == *key).map(|it| it.1).min();
+                let least = [*ceiling, met.filter(|_| keeps_ceilings)].into_iter().flatten().min();
+                *ceiling = least.map(|it| it.saturating_add_signed(delta));
                 (*below, *above) = (below.saturating_add_signed(delta), above.saturating_add_signed(-delta));
-                (*net, *is_capped) = (*net + delta, *is_capped || capped.contains(key));
+                (*net, *is_capped) = (*net + delta, *is_capped || met.is_some());
             } else {
                 let is_read = *effect == Effect::Read;
                 let first_use =
@@ -101,7 +127,9 @@ impl Traces {
     }
 
     pub(super) fn over_counter(&self, key: &Key, present: Range, shown: EarlyShown) -> Range {
-        let Some(&Swing { net, below, above, is_capped }) = self.counters.get(key) else { return present };
+        let Some(&Swing { net, below, above, is_capped, .. }) = self.counters.get(key) else {
+            return present;
+        };
         let undone = |value: u64| value.saturating_add_signed(-net);
         let low = match shown {
             EarlyShown::Undone => undone(present.low),
@@ -127,6 +155,17 @@ struct Traced<'a, S> {
 impl<S: SizedState> State for Traced<'_, S> {
     fn counter(&self, key: &Key) -> Range {
         self.traces.over_counter(key, self.present.counter(key), self.shown)
+    }
+
+    fn counter_to_change(&self, key: &Key, delta: i128, own_ceiling: u64) -> Range {
+        let present = self.present.counter(key);
+        let range = self.traces.over_counter(key, present, self.shown);
+        let is_over = |ceiling: u64| i128::from(present.high) + delta > ceiling.into();
+        let is_in_the_way = delta > 0
+            && self.shown != EarlyShown::Undone
+            && self.traces.counters.get(key).and_then(|swing| swing.ceiling).is_some_and(is_over);
+        // A counter that may be full makes the part depend on the singles, and never makes it fail.
+        if is_in_the_way { Range { high: range.high.max(own_ceiling), ..range } } else { range }
     }
 
     fn cell(&self, key: &Key) -> CellView {

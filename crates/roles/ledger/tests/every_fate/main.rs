@@ -2,7 +2,9 @@
 //!
 //! Two builder groups offer reordered, vetoed and chained candidates in batches, and settle them in instalments, honest
 //! or not, also between two batches. The time jumps both ways, old ids come again, and a twin is restored from checkpoints along the way.
-//! `FATE_SEEDS` sets how many histories are played.
+//! `FATE_SEEDS` sets how many histories are played. `early` does the same for singles that run between rounds.
+
+mod early;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -694,11 +696,16 @@ impl State for World {
     }
 }
 
+fn seeds() -> std::ops::Range<u64> {
+    let number = |name, usual| std::env::var(name).map_or(usual, |it: String| it.parse().unwrap());
+    let first = number("FATE_FIRST", 0);
+    first..first + number("FATE_SEEDS", 200)
+}
+
 #[test]
 fn what_is_included_succeeds_and_what_fails_does_so_whichever_way_the_open_parts_go() {
-    let number = |name, usual| std::env::var(name).map_or(usual, |it: String| it.parse().unwrap());
-    let (first, mut tally) = (number("FATE_FIRST", 0u64), BTreeMap::<_, u64>::new());
-    for seed in first..first + number("FATE_SEEDS", 200) {
+    let mut tally = BTreeMap::<_, u64>::new();
+    for seed in seeds() {
         let mut world = World::new(seed);
         let played = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| world.play()));
         assert!(played.is_ok(), "seed {seed}");
