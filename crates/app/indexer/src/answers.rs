@@ -15,12 +15,14 @@ use crate::api::{
 use crate::database::{self, name, rows};
 use crate::holdings::{REDEEMED, is_covered};
 use crate::opening::{Opening, count};
-use crate::{feed, history, replay, sales, seats, tokens};
+use crate::{coverage, feed, replay, sales, seats, tokens};
 
 pub(crate) struct Snapshot<'a> {
     database: &'a Connection,
     opening: &'a Opening,
     kinds: BTreeMap<Name, Name>,
+    /// Why each ledger that is left out is so.
+    left_out: BTreeMap<Name, String>,
     /// Whether its chains are known to have been replaced.
     is_outdated: bool,
     pub(crate) as_of: AsOf,
@@ -37,24 +39,39 @@ impl<'a> Snapshot<'a> {
     /// `database` must be in a transaction.
     pub(crate) fn new(database: &'a Connection, opening: &'a Opening, is_outdated: bool) -> Result<Self> {
         let (mut kinds, mut heights) = (BTreeMap::new(), BTreeMap::new());
+        let stalled = coverage::stalled(database)?;
+        let has_ended = |ledger| opening.has_left(ledger) || stalled.contains(&ledger);
         let times_ms: Vec<Option<u64>> = rows(database, "SELECT * FROM ledgers", [], |row| {
             kinds.insert(name(row, "ledger")?, name(row, "kind")?);
             heights.insert(name(row, "ledger")?, row.get("height")?);
-            Ok((!opening.has_left(name(row, "ledger")?)).then_some(row.get("sealed_at_ms")?))
+            Ok((!has_ended(name(row, "ledger")?)).then_some(row.get("sealed_at_ms")?))
         })?;
         let as_of = AsOf { time_ms: times_ms.into_iter().flatten().min().unwrap_or(0), heights };
-        Ok(Self { database, opening, kinds, is_outdated, as_of })
+        Ok(Self { database, opening, kinds, left_out: coverage::left_out(database)?, is_outdated, as_of })
+    }
+
+    /// Those that the database records.
+    pub(crate) fn troubles(&self) -> impl Iterator<Item = (Name, String)> {
+        let serving = self.left_out.iter().filter(|(ledger, _)| !self.opening.has_left(**ledger));
+        serving.map(|(&ledger, reason)| (ledger, format!("it is not covered: {reason}")))
     }
 
     pub(crate) fn holdings(&self, GetHoldings { account }: GetHoldings) -> Result<Holdings> {
         let (mut amounts, mut shops, mut not_covered) = (BTreeMap::new(), Vec::new(), self.opening.leavers());
         for (&ledger, &kind) in &self.kinds {
-            if is_covered(kind) {
-                let opening = self.opening.of(ledger, kind)?;
+            let opened_as = |kind| self.opening.of(ledger, kind).ok();
+            if self.left_out.contains_key(&ledger) {
+                not_covered.push(ledger);
+            } else if is_covered(kind)
+                && let Some(opening) = opened_as(kind)
+            {
                 amounts.extend(
                     opening.candidates(account).map(|it| ([ledger, it.kind, it.asset], opening.amount(it))),
                 );
-            } else if kind == kind::EVM && self.opening.files.has_shop(ledger)? {
+            } else if kind == kind::EVM
+                && self.opening.files.has_shop(ledger)?
+                && opened_as(kind::PAYMENTS).is_some()
+            {
                 shops.push(ledger);
             } else {
                 not_covered.push(ledger);
@@ -71,6 +88,8 @@ impl<'a> Snapshot<'a> {
                 ))
             },
         )?);
+
+        amounts.retain(|[ledger, ..], _| !self.left_out.contains_key(ledger));
 
         let mut holdings = Vec::new();
         for ([ledger, kind, asset], amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
@@ -151,11 +170,15 @@ impl<'a> Snapshot<'a> {
         let (mut entries, has_more) = feed::read(self.database, subject, from, checked(limit)?)?;
         for entry in &mut entries {
             let Entry { heights, steps, .. } = &entry.bundle;
-            let is_listed = |ledger: &Name| {
-                heights.contains_key(ledger) && self.kinds.get(ledger).copied().is_some_and(is_covered)
-            };
-            let ledgers = BTreeSet::from_iter(steps.iter().map(|step| step.ledger));
-            entry.not_covered = ledgers.into_iter().filter(|ledger| !is_listed(ledger)).collect();
+            for ledger in BTreeSet::from_iter(steps.iter().map(|step| step.ledger)) {
+                match heights
+                    .get(&ledger)
+                    .filter(|_| self.kinds.get(&ledger).copied().is_some_and(is_covered))
+                {
+                    Some(&height) if !coverage::was_skipped(self.database, ledger, height)? => {}
+                    _ => entry.not_covered.push(ledger),
+                }
+            }
         }
         Ok(Feed { next: entries.last().map(|entry| entry.cursor).or(after), entries, has_more })
     }
@@ -163,6 +186,9 @@ impl<'a> Snapshot<'a> {
     fn event(&self, ledger: Name, event: Name) -> Result<Event> {
         let refusal = || ApiError::InvalidRequest(format!("{ledger} is not a built-in ticketing ledger"));
         ensure!(self.kinds.get(&ledger) == Some(&kind::TICKETING), refusal());
+        if let Some(reason) = self.left_out.get(&ledger) {
+            bail!("the index does not cover {ledger}: {reason}");
+        }
         let opening = self.opening.of(ledger, kind::TICKETING)?;
         let record = replay::stored(self.database, &opening, ledger, &Ticketing::event(event))?;
         ensure!(!record.is_empty(), ApiError::NotFound);
@@ -178,7 +204,7 @@ impl<'a> Snapshot<'a> {
         let first = database::value(self.database, "SELECT first_position FROM about", [])?;
         let refusal = "`before` is of a chain that has been replaced: start again from the first page";
         ensure!(paging.before.is_none() || paging.before >= first, ApiError::InvalidRequest(refusal.into()));
-        self.page(sql, subject, paging, history::entry)
+        self.page(sql, subject, paging, database::entry)
     }
 
     /// `sql` takes the `subject`, then a bound and a limit. Its first column is what the bound is compared with.

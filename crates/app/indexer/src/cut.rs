@@ -1,6 +1,6 @@
 //! Chooses the blocks that can be stored without showing half a bundle. No I/O.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
@@ -19,6 +19,8 @@ pub(crate) struct Waiting {
     pub(crate) split: HashSet<BundleId>,
     /// Nor is any part on a ledger that has left.
     pub(crate) departures: Departures,
+    /// Nor any that has not been read of a ledger that has stalled.
+    pub(crate) stalled: BTreeSet<Name>,
 }
 
 /// Bundles of one waiting block, whose parts on another ledger have not been read.
@@ -130,6 +132,9 @@ impl Waiting {
                     .filter(|&&other| other != header.ledger && !self.departures.has_left(other))
                 {
                     let place = places.get(&(part.id, other));
+                    if place.is_none() && self.stalled.contains(&other) {
+                        continue;
+                    }
                     let count = counts.entry(other).or_default();
                     *count = place.map_or(usize::MAX, |index| index + 1).max(*count);
                     if place.is_none() {

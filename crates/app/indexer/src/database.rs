@@ -1,21 +1,15 @@
-//! The SQLite file: opening it, where its chains end, and its alarms.
+//! Access to the SQLite file: where its chains end, and its alarms.
 
-use std::path::Path;
-
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use hashbrown::HashSet;
 use rusqlite::{Connection, OptionalExtension, Params, Row, params, types::FromSql};
-use sb_protocol::{Block, BundleId, Genesis, Hash, Hasher, LedgerInfo, Name, Network, SignedHeader, wire};
+use sb_protocol::{Block, BundleId, Hash, LedgerInfo, Name, Network, SignedHeader, wire};
 
-use crate::api::{Alarm, Tip};
-use crate::feed;
-use crate::rewind::{self, Mark};
+use crate::api::{Alarm, Entry, Tip};
 use crate::unpinned::{self, Unpinned};
 
-const SCHEMA: &str = include_str!("schema.sql");
-const VERSION: u32 = 2;
 /// The tables that are made from the chains: those whose rows change, and those that only grow by `position`.
-pub(crate) const STATE: [&str; 10] = [
+pub(crate) const STATE: [&str; 13] = [
     "ledgers",
     "unpinned",
     "holdings",
@@ -26,48 +20,12 @@ pub(crate) const STATE: [&str; 10] = [
     "counted",
     "state",
     "takings",
+    "unreplayed",
+    "skipped",
+    "stalled",
 ];
 pub(crate) const LISTS: [&str; 7] =
     ["bundles", "history", "orders", "sales", "event_steps", "changes", "corrections"];
-
-/// A cut is on disk before a reader sees it: one that is read again after a power cut could list its bundles in another
-/// order, and the feed's cursors would then be refused. The cache has 256 MiB, and
-/// the log is folded into the file at about that size, so that a page which changes often is copied once.
-/// Without recursive triggers, a row that `REPLACE` removes could not be put back.
-const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA recursive_triggers = ON;
-    PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 65536;";
-
-/// Opens or makes the database, for its one writer.
-pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<Connection> {
-    let mut connection = Connection::open(path)?;
-    connection.execute_batch(SETTINGS)?;
-    connection.set_prepared_statement_cache_capacity(64);
-    let database = connection.transaction()?;
-    let version: u32 = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    ensure!([0, VERSION].contains(&version), "another release made it: remove it, and it is built again");
-    database.pragma_update(None, "user_version", VERSION)?;
-    make_tables(&database, network)?;
-
-    let identity = (network.name, network.ledgers.first().map(|ledger| ledger.id()), genesis);
-    let origin = Hasher::new("index").bytes(&wire::encode(&identity)).finish().0;
-    match value::<[u8; 32]>(&database, "SELECT origin FROM about", [])? {
-        Some(stored) => ensure!(stored == origin, "it is of another network"),
-        None => execute(&database, "INSERT INTO about VALUES (?, 0)", [origin])?,
-    }
-    database.commit()?;
-    Ok(connection)
-}
-
-fn make_tables(database: &Connection, network: &Network) -> Result<()> {
-    // A table that is set aside takes its indexes, and their names, with it.
-    let sql = "SELECT name FROM sqlite_schema WHERE name IN ('holders', 'sold_seats') AND tbl_name LIKE 'replaced%'";
-    for index in rows(database, sql, [], |row| Ok(row.get::<_, String>(0)?))? {
-        database.execute_batch(&format!("DROP INDEX {index}"))?;
-    }
-    database.execute_batch(SCHEMA)?;
-    feed::note_gap(database)?;
-    list_ledgers(database, network)
-}
 
 /// Of the ledgers without a stored block, lists just those of `network`. A restore may have lost the others.
 pub(crate) fn list_ledgers(database: &Connection, network: &Network) -> Result<()> {
@@ -143,28 +101,6 @@ pub(crate) fn raise(database: &Connection, alarm: &Alarm) -> Result<i64> {
     Ok(database.last_insert_rowid())
 }
 
-/// Takes the index back to `mark`, or else to the genesis. What it had is set aside under the number of the `alarm`, since
-/// it may be the only record of what was lost.
-pub(crate) fn go_back(
-    database: &Connection,
-    network: &Network,
-    alarm: i64,
-    mark: Option<Mark>,
-) -> Result<()> {
-    let (prefix, position) = (format!("replaced_{alarm}"), next_position(database)?);
-    if let Some(mark) = mark {
-        execute(database, "REPLACE INTO rewinds VALUES (?)", [position])?;
-        rewind::go_back(database, &mark, &prefix)?;
-    } else {
-        execute(database, "UPDATE about SET first_position = ?", [position])?;
-        for table in STATE.iter().chain(&LISTS) {
-            database.execute_batch(&format!("ALTER TABLE {table} RENAME TO {prefix}_{table}"))?;
-        }
-        rewind::forget(database)?;
-    }
-    make_tables(database, network)
-}
-
 pub(crate) fn alarm(row: &Row) -> Result<Alarm> {
     Ok(serde_json::from_str(row.get_ref("json")?.as_str()?)?)
 }
@@ -179,4 +115,14 @@ pub(crate) fn split_bundles(database: &Connection) -> Result<HashSet<BundleId>> 
         }
     }
     Ok(ids)
+}
+
+/// Reads a row of `bundles`.
+pub(crate) fn entry(row: &Row) -> Result<Entry> {
+    Ok(Entry {
+        id: BundleId(row.get("id")?),
+        time_ms: row.get("time_ms")?,
+        heights: wire::decode(row.get_ref("heights")?.as_blob()?)?,
+        steps: wire::decode(row.get_ref("steps")?.as_blob()?)?,
+    })
 }

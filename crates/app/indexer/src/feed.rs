@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Change, FeedEntry};
 use crate::database::{self, execute, rows};
-use crate::history;
 
 /// Those of each bundle of a cut.
 pub(crate) type Changes = HashMap<BundleId, Vec<Change>>;
@@ -166,7 +165,12 @@ pub(crate) fn read(
     let entry = |row: &Row| {
         let mut changes: Vec<Change> = wire::decode(row.get_ref("changes")?.as_blob()?)?;
         changes.retain(|it| !matches!(subject, Subject::Account(account) if account != it.account));
-        Ok(FeedEntry { cursor: cursor(row)?, bundle: history::entry(row)?, changes, not_covered: Vec::new() })
+        Ok(FeedEntry {
+            cursor: cursor(row)?,
+            bundle: database::entry(row)?,
+            changes,
+            not_covered: Vec::new(),
+        })
     };
     let most = limit + 1;
     let mut entries = match subject {

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use hashbrown::{HashMap, HashSet};
-use rusqlite::{Connection, Row, params};
+use rusqlite::{Connection, params};
 use sb_protocol::{Address, Block, BundleId, Name, Network, wire};
 
-use crate::api::Entry;
 use crate::database::{self, execute};
 use crate::feed::{self, Changes};
 use crate::order::{Placed, as_they_ran};
@@ -53,14 +52,4 @@ pub(crate) fn store(
         execute(database, "INSERT INTO history VALUES (?, ?)", params![account.0, position])?;
     }
     Ok(())
-}
-
-/// Reads a row of `bundles`.
-pub(crate) fn entry(row: &Row) -> Result<Entry> {
-    Ok(Entry {
-        id: BundleId(row.get("id")?),
-        time_ms: row.get("time_ms")?,
-        heights: wire::decode(row.get_ref("heights")?.as_blob()?)?,
-        steps: wire::decode(row.get_ref("steps")?.as_blob()?)?,
-    })
 }

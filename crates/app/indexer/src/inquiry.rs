@@ -5,11 +5,13 @@
 
 use hashbrown::HashSet;
 use sb_client::{ApiError, Client, api};
-use sb_protocol::{BundleId, Certificate, LinkAt, Name, Network, PartStatus, RoundDecision, SignedHeader};
+use sb_protocol::{
+    BundleId, Certificate, Decision, LinkAt, Name, Network, PartStatus, RoundDecision, SignedHeader,
+};
 
 use crate::api::{Alarm, Split};
 use crate::cut::{Missing, parts};
-use crate::follower::Event;
+use crate::event::Event;
 
 /// Why `missing` will never come from `ledger`, unless it is only late.
 pub(crate) async fn inquire(
@@ -52,6 +54,38 @@ pub(crate) async fn inquire(
     let liar = lied_about.or(rounds.first().map(|round| round.link)).map(|link| link.group);
     let split = Split { ids, block, missing_from: ledger, certificates, rounds, liar };
     Ok(Some(Event::Alarm(Alarm::Split(split.into()))))
+}
+
+/// The proof that a builder group has told `ledger` and another one different things in a round of the block at `height`.
+/// A ledger takes no end that goes against its rounds, so the one that was lied to never finalizes that block.
+pub(crate) async fn find_split_round(
+    client: &Client,
+    network: &Network,
+    ledger: Name,
+    height: u64,
+) -> Result<Option<Split>, ApiError> {
+    let own = client.call(api::GetHeader { ledger, height }).await?;
+    let Some((link, _)) = own.header.links.first().and_then(|it| own.header.link_of(it.group)) else {
+        return Ok(None);
+    };
+    let compare_with = async |other: Name| -> Result<Option<Split>, ApiError> {
+        let Some(others) = find_link(client, other, link).await? else { return Ok(None) };
+        let rounds = split_round(client, network, [(ledger, link), (other, others)]).await?;
+        let decisions = Vec::from_iter(rounds.iter().cloned().filter_map(RoundDecision::into_certificate));
+        let [ours, theirs] = &decisions[..] else { return Ok(None) };
+        let lacks = |commits: &Certificate, voids: &Certificate| {
+            let void: HashSet<_> = voids.ids(Decision::Void).collect();
+            Vec::from_iter(commits.ids(Decision::Committed).filter(|id| void.contains(id)).copied())
+        };
+        let (ids, block, missing_from) = match lacks(theirs, ours) {
+            ids if ids.is_empty() => (lacks(ours, theirs), own.clone(), other),
+            ids => (ids, client.call(api::GetHeader { ledger: other, height: others.height }).await?, ledger),
+        };
+        Ok(Some(Split { ids, block, missing_from, certificates: Vec::new(), rounds, liar: Some(link.group) }))
+    };
+    let others = network.serving_ledgers().map(|it| it.name).filter(|&other| other != ledger);
+    let found = futures_util::future::join_all(others.map(compare_with)).await;
+    Ok(found.into_iter().find_map(|split| split.ok().flatten()))
 }
 
 /// Two decisions on one round that contradict each other, one from each of these ledgers, or none.

@@ -10,14 +10,17 @@
 //! one SQLite transaction, and so is each answer. So no reader sees half a bundle, and a crash loses only time.
 //! Bundles are listed in the order in which they are stored, so a cut keeps `pace` with the ledger that is furthest behind.
 //! A part that stays missing starts an inquiry, which may end in an [`api::Alarm`].
+//! A ledger that cannot be replayed, or cannot finalize a block, drops out of the `coverage`, and the others go on.
 //!
 //! It persists the index, whose tables are in `schema.sql`, and a `reserve` of the blocks that wait for it.
 
 mod answers;
 pub mod api;
+mod coverage;
 mod cut;
 mod database;
 mod disk;
+mod event;
 mod feed;
 mod follower;
 mod history;
@@ -32,6 +35,7 @@ mod replay;
 mod reserve;
 mod rewind;
 mod sales;
+mod schema;
 mod seats;
 mod server;
 mod source;
@@ -134,7 +138,7 @@ impl Indexer {
         let lock = File::create(directory.join("lock")).with_context(about)?;
         lock.try_lock().with_context(|| format!("another indexer uses {}", about()))?;
         let path = directory.join("index.sqlite");
-        let connection = database::open(&path, &network, &genesis).with_context(about)?;
+        let connection = schema::open(&path, &network, &genesis).with_context(about)?;
         let database_file = file_at(&path).with_context(about)?;
         let shared = Arc::new(Shared {
             database: path,

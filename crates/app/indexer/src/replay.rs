@@ -8,35 +8,35 @@ use sb_execution::{
     CellView, Effect, Key, Keys, Range, References, Rulebook, State, Verdict,
     kinds::{Seat, Ticketing},
 };
-use sb_protocol::{Block, Bundle, LedgerInfo, Name, Network, Step, wire};
+use sb_protocol::{
+    Block, Bundle, Failure, LedgerInfo, MAX_AMOUNT, Name, Network, Reason, Step, action::SET_LIMIT, wire,
+};
 
 use crate::api::Change;
 use crate::cut::parts;
 use crate::database::{self, execute};
 use crate::feed::Changes;
-use crate::holdings::{Owned, is_covered};
-use crate::opening::{LedgerOpening, Opening, count};
+use crate::holdings::Owned;
+use crate::opening::{LedgerOpening, count};
 use crate::seats::{self, Place};
 
-/// Returns what each bundle has changed.
+/// Returns what each bundle of these `blocks` of `ledger` has changed. If a part fails, it stores nothing.
 pub(crate) fn store(
     database: &Connection,
-    opening: &Opening,
+    opening: &LedgerOpening,
     network: &Network,
-    blocks: &[Block],
+    ledger: &LedgerInfo,
+    blocks: &[&Block],
 ) -> Result<Changes> {
     let (rulebook, mut changes) = (&Rulebook::standard(), Changes::new());
-    for ledger in network.ledgers.iter().filter(|ledger| is_covered(ledger.kind)) {
-        let opening = opening.of(ledger.name, ledger.kind)?;
-        let mut replay = Replay { database, network, rulebook, ledger, opening, touched: HashMap::new() };
-        for block in blocks.iter().filter(|block| block.seal.header.ledger == ledger.name) {
-            let place = || format!("replaying block {} of {}", block.seal.header.height, ledger.name);
-            for part in parts(block) {
-                replay.run(&part.bundle, changes.entry(part.id).or_default()).with_context(place)?;
-            }
+    let mut replay = Replay { database, network, rulebook, ledger, opening, touched: HashMap::new() };
+    for block in blocks {
+        let place = || format!("replaying block {} of {}", block.seal.header.height, ledger.name);
+        for part in parts(block) {
+            replay.run(block, &part.bundle, changes.entry(part.id).or_default()).with_context(place)?;
         }
-        replay.touched.iter().try_for_each(|(key, value)| replay.save(key, value))?;
     }
+    replay.touched.iter().try_for_each(|(key, value)| replay.save(key, value))?;
     Ok(changes)
 }
 
@@ -57,7 +57,7 @@ struct Replay<'a> {
     network: &'a Network,
     rulebook: &'a Rulebook,
     ledger: &'a LedgerInfo,
-    opening: LedgerOpening<'a>,
+    opening: &'a LedgerOpening<'a>,
     /// So a key is read and written once in a cut, however busy it is.
     touched: HashMap<Key, Value>,
 }
@@ -68,7 +68,7 @@ enum Value {
 }
 
 impl Replay<'_> {
-    fn run(&mut self, bundle: &Bundle, changes: &mut Vec<Change>) -> Result<()> {
+    fn run(&mut self, block: &Block, bundle: &Bundle, changes: &mut Vec<Change>) -> Result<()> {
         let (network, ledger) = (self.network, self.ledger.name);
         bundle.check_form(network)?;
         self.rulebook.check_part(network, bundle, ledger)?;
@@ -83,7 +83,16 @@ impl Replay<'_> {
             }
             keys.push(of_step);
         }
-        let effects = match sb_execution::run_on_keys(&**rules, bundle, ledger, self, &keys) {
+        let run_on = |state: &dyn State| sb_execution::run_on_keys(&**rules, bundle, ledger, state, &keys);
+        let mut verdict = run_on(self);
+        if matches!(verdict, Verdict::No(failure) if is_past_a_moved_limit(block, bundle, failure)) {
+            let height = block.seal.header.height;
+            tracing::warn!(
+                "block {height} of {ledger} has a single that takes an account past its event's limit"
+            );
+            verdict = run_on(&Unlimited(self));
+        }
+        let effects = match verdict {
             Verdict::Yes(effects) => effects,
             verdict => {
                 bail!("a part fails, so the ledger is faulty or opened with another state: {verdict:?}")
@@ -110,7 +119,7 @@ impl Replay<'_> {
     fn load(&self, key: &Key, bundle: &Bundle, step: &Step) -> Result<Value> {
         let ledger = self.ledger.name;
         if key.is_cell() {
-            let before = stored(self.database, &self.opening, ledger, key)?;
+            let before = stored(self.database, self.opening, ledger, key)?;
             let (first, event) = (u64::from(step.seat), step.asset);
             let mut seats = if first == 0 { 0..0 } else { first..first + step.amount };
             let seat =
@@ -121,7 +130,7 @@ impl Replay<'_> {
         let mut counters = parties.flat_map(|party| Owned::all(self.ledger.kind, party, step.asset));
         let owned = counters.find(|owned| owned.key() == *key);
         let amount = match owned {
-            None => count(&stored(self.database, &self.opening, ledger, key)?),
+            None => count(&stored(self.database, self.opening, ledger, key)?),
             Some(owned @ Owned { account, kind, asset }) => {
                 let sql = "SELECT amount FROM holdings WHERE (account, ledger, kind, asset) = (?, ?, ?, ?)";
                 let row = params![account.0, ledger.as_str(), kind.as_str(), asset.as_str()];
@@ -166,5 +175,37 @@ impl State for Replay<'_> {
         let Value::Cell { now, .. } = &self.touched[key] else { unreachable!("it is a cell's key") };
         // A part that has landed met no reservation that was still in force.
         CellView { value: Seat::shown_at(key, now.clone(), u32::MAX), ..CellView::default() }
+    }
+}
+
+/// Whether this is the one `failure` that a sound ledger's block can have. In release 0.4.0, early singles could lower a
+/// limit, hand over tickets and put the limit back, and a part of the block before could then fill the same account.
+/// The ledger has applied both (journal/bugs/801-a-limit-that-was-put-back.md).
+fn is_past_a_moved_limit(block: &Block, bundle: &Bundle, failure: Failure) -> bool {
+    let Some((_, failed)) =
+        bundle.part(block.seal.header.ledger).find(|(number, _)| Some(*number) == failure.step)
+    else {
+        return false;
+    };
+    let steps = block.own.iter().flat_map(|single| &single.bundle.steps);
+    failure.reason == Reason::OverLimit
+        && bundle.ledgers().len() == 1
+        && steps.filter(|step| step.action == SET_LIMIT && step.asset == failed.asset).count() >= 2
+}
+
+/// A state in which no credit meets a ceiling of the rules. A part's effects do not depend on those.
+struct Unlimited<'a>(&'a dyn State);
+
+impl State for Unlimited<'_> {
+    fn counter(&self, key: &Key) -> Range {
+        self.0.counter(key)
+    }
+
+    fn counter_to_change(&self, key: &Key, _: i128, ceiling: u64) -> Range {
+        if ceiling < MAX_AMOUNT { Range::default() } else { self.counter(key) }
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        self.0.cell(key)
     }
 }

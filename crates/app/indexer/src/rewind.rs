@@ -2,6 +2,8 @@
 //!
 //! While a cut is stored, triggers write the statements that undo it, as in <https://sqlite.org/undoredo.html>.
 //! A *mark* then notes where the chains, those statements and the bundles end.
+//!
+//! A backup may be of any age, so none of this is ever dropped. Only the old marks are thinned out.
 
 use anyhow::{Result, bail};
 use rusqlite::{Connection, Row, params};
@@ -12,12 +14,19 @@ use crate::Shared;
 use crate::api::Tip;
 use crate::database::{self, LISTS, STATE, execute};
 
-/// A restore is mostly from a recent backup. A longer retention keeps the marks for longer too.
-const LEAST_KEPT_S: u64 = 86_400;
+/// A restore is mostly from a recent backup, so every mark is kept for this long, or for the retention if that is longer.
+const ALL_KEPT_S: u64 = 86_400;
+/// Older ones are at most this far apart...
+const MAX_GAP_MS: u64 = 60_000;
+/// ...and so many of them fall within the retention, since the blocks after a mark must be read again from the restored network.
+const MARKS_PER_RETENTION: u64 = 8;
+/// Marks with more statements than this between them are left as they are. They take little room beside those.
+const MAX_THINNED_STATEMENTS: u64 = 20_000;
 
 /// A cut that the index can be taken back to.
 pub(crate) struct Mark {
     number: u64,
+    time_ms: u64,
     last_undo: u64,
     next_position: u64,
     /// With each ledger's kind. One without a block is left out.
@@ -43,14 +52,34 @@ pub(crate) fn record(
             &["INSERT", "UPDATE", "DELETE"].map(|it| format!("DROP TRIGGER {table}_{it};")).concat(),
         )?;
     }
-    let oldest_ms = add_mark(database)?.saturating_sub(LEAST_KEPT_S.max(retention_s.into()) * 1000);
-    let first_kept = "SELECT number FROM marks WHERE time_ms >= ? ORDER BY number LIMIT 1";
-    execute(database, &format!("DELETE FROM marks WHERE number < ({first_kept}) - 1"), [oldest_ms])?;
-    execute(
-        database,
-        "DELETE FROM undo WHERE number < (SELECT last_undo FROM marks ORDER BY number LIMIT 1)",
-        [],
-    )
+    let retention_s = u64::from(retention_s);
+    let old_before_ms = add_mark(database)?.saturating_sub(ALL_KEPT_S.max(retention_s) * 1000);
+    thin_out(database, old_before_ms, MAX_GAP_MS.min(retention_s * 1000 / MARKS_PER_RETENTION))
+}
+
+/// Joins the next old cuts of `gap_ms` into one, so that the record of an idle network stays small.
+fn thin_out(database: &Connection, old_before_ms: u64, gap_ms: u64) -> Result<()> {
+    // An older release may have taken the index back meanwhile.
+    let thinned = database::value(database, "SELECT number FROM thinned JOIN marks USING (number)", [])?;
+    let first = mark(database, thinned.unwrap_or_default())?;
+    let sql = "SELECT number FROM marks WHERE number > ?1 AND time_ms NOT BETWEEN ?2 AND ?2 + ?3 ORDER BY number LIMIT 1";
+    let beyond = (first.time_ms + gap_ms < old_before_ms)
+        .then(|| database::value::<u64>(database, sql, [first.number, first.time_ms, gap_ms]));
+    let Some(beyond) = beyond.transpose()?.flatten() else { return Ok(()) };
+    let last = mark(database, (beyond - 1).max(first.number + 1))?;
+    if last.last_undo - first.last_undo <= MAX_THINNED_STATEMENTS {
+        execute(database, "DELETE FROM marks WHERE number > ? AND number < ?", [first.number, last.number])?;
+        // Every block changes these tables, whose one key is their first column. Going back ends with a row's earliest statement.
+        let sql = "DELETE FROM undo WHERE number IN (SELECT number FROM (
+                SELECT number, row_number() OVER (PARTITION BY substr(sql, 1, instr(sql || ',', ',')) ORDER BY number) AS turn
+                FROM undo WHERE number > ?1 AND number <= ?2 AND EXISTS (
+                    SELECT 1 FROM (VALUES ('ledgers'), ('unpinned'), ('counted'))
+                    WHERE sql GLOB 'REPLACE INTO ' || column1 || ' *' OR sql GLOB 'DELETE FROM ' || column1 || ' *')
+            ) WHERE turn > 1)";
+        execute(database, sql, [first.last_undo, last.last_undo])?;
+    }
+    execute(database, "DELETE FROM thinned", [])?;
+    execute(database, "INSERT INTO thinned VALUES (?)", [last.number])
 }
 
 /// The triggers are temporary, so that a release that does not know them never runs them.
@@ -108,15 +137,16 @@ fn marks(database: &Connection) -> Result<std::ops::Range<u64>> {
     })
 }
 
+/// The first that is left from this `number` on.
 fn mark(database: &Connection, number: u64) -> Result<Mark> {
-    let sql = "SELECT last_undo, next_position, tips FROM marks WHERE number = ?";
-    let (last_undo, next_position, tips): (_, _, Vec<u8>) =
+    let sql = "SELECT * FROM marks WHERE number >= ? ORDER BY number LIMIT 1";
+    let (number, time_ms, last_undo, next_position, tips): (_, _, _, _, Vec<u8>) =
         database.query_row(sql, [number], |row| row.try_into())?;
-    Ok(Mark { number, last_undo, next_position, tips: wire::decode(&tips)? })
+    Ok(Mark { number, time_ms, last_undo, next_position, tips: wire::decode(&tips)? })
 }
 
 pub(crate) fn forget(database: &Connection) -> Result<()> {
-    Ok(database.execute_batch("DELETE FROM marks; DELETE FROM undo")?)
+    Ok(database.execute_batch("DELETE FROM marks; DELETE FROM undo; DELETE FROM thinned")?)
 }
 
 /// The mark to go back to, or `None` to begin again. It fails if there is no mark and the first blocks may be gone.
@@ -165,9 +195,10 @@ async fn find(
     };
     let (mut numbers, mut found) = (marks(database)?, None);
     while !numbers.is_empty() {
-        let mark = mark(database, numbers.start.midpoint(numbers.end))?;
+        let middle = numbers.start.midpoint(numbers.end);
+        let mark = mark(database, middle)?;
         if futures_util::future::join_all(mark.tips.iter().map(&is_gone)).await.contains(&true) {
-            numbers.end = mark.number;
+            numbers.end = middle;
         } else {
             numbers.start = mark.number + 1;
             found = Some(mark);
@@ -191,5 +222,6 @@ pub(crate) fn go_back(database: &Connection, mark: &Mark, prefix: &str) -> Resul
         database.execute_batch(&sql?)?;
     }
     execute(database, "DELETE FROM undo WHERE number > ?", [mark.last_undo])?;
+    execute(database, "UPDATE thinned SET number = min(number, ?)", [mark.number])?;
     execute(database, "DELETE FROM marks WHERE number > ?", [mark.number])
 }

@@ -65,8 +65,8 @@ pub(crate) fn review(database: &Connection, opening: &Opening, added: u64) -> Re
     const ADD: &str = "INSERT INTO corrections VALUES (?1, ?2, ?3, ?4, ?5, ?6)
         ON CONFLICT DO UPDATE SET paid = paid + ?5, paid_back = paid_back + ?6";
     let Some(first) = first_unreviewed(database)? else { return Ok(()) };
-    // The network's file may be old, and lack a ledger that the index has.
-    let sql = "SELECT ledger FROM ledgers WHERE kind = ?";
+    // The network's file may be old, and lack a ledger that the index has. One that is unreplayed is reviewed again later.
+    let sql = "SELECT ledger FROM ledgers WHERE kind = ? AND ledger NOT IN (SELECT ledger FROM unreplayed)";
     let mut sellers = rows(database, sql, [kind::TICKETING.as_str()], |row| name(row, "ledger"))?;
     // It may lack the last events of one that has left.
     sellers.retain(|&ledger| !opening.has_left(ledger));
@@ -88,6 +88,12 @@ pub(crate) fn review(database: &Connection, opening: &Opening, added: u64) -> Re
     })?;
     execute(database, "DELETE FROM reviewed", [])?;
     execute(database, "INSERT INTO reviewed VALUES (?)", [reviewed.last().unwrap_or(&first) + 1])
+}
+
+/// Has the bundles from this `position` on reviewed once more.
+pub(crate) fn review_again(database: &Connection, position: u64) -> Result<()> {
+    execute(database, "DELETE FROM corrections WHERE position >= ?", [position])?;
+    execute(database, "UPDATE reviewed SET next_position = min(next_position, ?)", [position])
 }
 
 /// What to add to the takings of the event of `sale`.

@@ -12,6 +12,15 @@ CREATE TABLE IF NOT EXISTS ledgers (
 -- Each ledger's blocks whose outcomes no stored header covers so far, in the nodes' binary encoding.
 CREATE TABLE IF NOT EXISTS unpinned (ledger TEXT PRIMARY KEY, blocks BLOB) STRICT, WITHOUT ROWID;
 
+-- The ledgers whose parts are not being replayed, and where the bundles stood when that began. See coverage.rs.
+CREATE TABLE IF NOT EXISTS unreplayed (ledger TEXT PRIMARY KEY, reason TEXT, first_position INTEGER) STRICT, WITHOUT ROWID;
+
+-- Their blocks that have parts, in the nodes' binary encoding. One is NULL once it has been replayed after all.
+CREATE TABLE IF NOT EXISTS skipped (ledger TEXT, height INTEGER, block BLOB, PRIMARY KEY (ledger, height)) STRICT;
+
+-- The ledgers that cannot finalize their next block, and that no cut waits for.
+CREATE TABLE IF NOT EXISTS stalled (ledger TEXT PRIMARY KEY, reason TEXT) STRICT, WITHOUT ROWID;
+
 -- What has changed since the genesis. A row stays at zero, since without it the opening amount would count.
 CREATE TABLE IF NOT EXISTS holdings (
     account BLOB, ledger TEXT, kind TEXT, asset TEXT, amount INTEGER,
@@ -100,12 +109,15 @@ CREATE TABLE IF NOT EXISTS corrections (
 
 CREATE TABLE IF NOT EXISTS reviewed (next_position INTEGER PRIMARY KEY) STRICT;
 
--- With a retention: the statements that undo the recent cuts, and where each of those cuts ends. See rewind.rs.
+-- With a retention: the statements that undo the cuts, and where each of those cuts ends. See rewind.rs.
 CREATE TABLE IF NOT EXISTS undo (number INTEGER PRIMARY KEY, sql TEXT) STRICT;
 
 CREATE TABLE IF NOT EXISTS marks (
     number INTEGER PRIMARY KEY, time_ms INTEGER, last_undo INTEGER, next_position INTEGER, tips BLOB
 ) STRICT;
+
+-- The marks up to this one have been thinned out. It has one row at most.
+CREATE TABLE IF NOT EXISTS thinned (number INTEGER PRIMARY KEY) STRICT;
 
 -- Positions below these have been used, though their bundles may have been taken out.
 CREATE TABLE IF NOT EXISTS rewinds (next_position INTEGER PRIMARY KEY) STRICT;

@@ -94,12 +94,13 @@ fn observe<T>(shared: &Shared, read: impl FnOnce(&Snapshot) -> Result<T>) -> Res
     let mut connection = Connection::open_with_flags(&shared.database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     let database = connection.transaction()?;
     let snapshot = Snapshot::new(&database, &shared.opening, shared.is_outdated.load(Relaxed))?;
+    let troubles = snapshot.troubles().chain(shared.troubles().clone()).collect();
     Ok(Answer {
         value: read(&snapshot)?,
         disk: disk::measure(&database, &shared.database, snapshot.as_of.time_ms)?,
         as_of: snapshot.as_of,
         alarms: database.query_row("SELECT count(*) FROM alarms", [], |row| row.get(0))?,
-        troubles: shared.troubles().clone(),
+        troubles,
     })
 }
 

@@ -1,6 +1,7 @@
 //! Gets one ledger's blocks and their transfers, and checks that it has signed them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ pub(crate) const AT_ONCE: u64 = 8;
 
 pub(crate) struct Source {
     pub(crate) shared: Arc<Shared>,
-    network: Arc<Network>,
+    pub(crate) network: Arc<Network>,
     ledger: Name,
     logs: TransferReader,
     /// The fetch of each block that is on its way before it is needed.
@@ -73,12 +74,7 @@ impl Source {
         patience: Duration,
     ) -> Result<Fetched> {
         self.ahead = self.ahead.split_off(&height);
-        for later in height + 1..=sealed.min(height + AT_ONCE - 1) {
-            self.ahead.entry(later).or_insert_with(|| {
-                let source = Self::new(self.shared.clone(), self.network.clone(), self.ledger);
-                JoinSet::from_iter([async move { source.block(later, patience).await }])
-            });
-        }
+        self.fetch_ahead(height + 1..=sealed.min(height + AT_ONCE - 1), patience);
         match self.ahead.remove(&height).unwrap_or_default().join_next().await {
             Some(Ok(Ok(block @ Fetched::Block(_)))) => Ok(block),
             _ => {
@@ -90,6 +86,25 @@ impl Source {
                 fetched
             }
         }
+    }
+
+    /// Begins to fetch the first few of these blocks.
+    pub(crate) fn fetch_ahead(&mut self, heights: RangeInclusive<u64>, patience: Duration) {
+        for height in heights.take(AT_ONCE as usize) {
+            self.ahead.entry(height).or_insert_with(|| {
+                let source = Self::new(self.shared.clone(), self.network.clone(), self.ledger);
+                JoinSet::from_iter([async move { source.block(height, patience).await }])
+            });
+        }
+    }
+
+    /// The block that follows `parent`, if it was fetched ahead and has arrived.
+    pub(crate) fn take_child_of(&mut self, parent: &Block) -> Option<Box<Block>> {
+        let height = parent.seal.header.height + 1;
+        let fetched = self.ahead.get_mut(&height)?.try_join_next()?;
+        self.ahead.remove(&height);
+        let Ok(Ok(Fetched::Block(block))) = fetched else { return None };
+        (block.seal.header.parent == parent.seal.hash).then_some(block)
     }
 
     pub(crate) async fn transfers(

@@ -7,7 +7,7 @@ use sb_protocol::{Block, Hash, root};
 use serde::{Deserialize, Serialize};
 
 /// What is remembered of such a block.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Unpinned {
     pub(crate) height: u64,
     pub(crate) hash: Hash,

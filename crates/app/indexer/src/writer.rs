@@ -13,13 +13,15 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 
-use crate::api::{Alarm, Tip};
+use crate::api::{Alarm, Split, Tip};
+use crate::coverage::{self, Replayer};
 use crate::cut::{Cut, Missing, Waiting, parts};
-use crate::follower::{Event, Follower, NETWORK_FILE, Room, follow_network};
+use crate::event::Event;
+use crate::follower::{Follower, NETWORK_FILE, Room, follow_network};
 use crate::pace::Pace;
 use crate::source::Source;
 use crate::transfers::Transfer;
-use crate::{Shared, database, history, inquiry, replay, rewind, sales, tokens};
+use crate::{Shared, database, history, inquiry, rewind, sales, schema, tokens};
 
 /// The subject of the troubles that are no ledger's.
 pub(crate) const ITSELF: Name = Name::new("indexer");
@@ -44,6 +46,8 @@ pub(crate) fn run(mut connection: Connection, shared: &Arc<Shared>) {
             waiting: Waiting::default(),
             pace: Pace::default(),
             chains: BTreeMap::new(),
+            replayer: Replayer::default(),
+            newly_stalled: BTreeMap::new(),
             window: WINDOW,
             sender,
             tasks: JoinSet::new(),
@@ -64,6 +68,9 @@ struct Writer<'a> {
     waiting: Waiting,
     pace: Pace,
     chains: BTreeMap<Name, Chain>,
+    replayer: Replayer,
+    /// The ledgers that have stalled since the last cut, each with the height that it cannot finalize.
+    newly_stalled: BTreeMap<Name, u64>,
     window: u64,
     /// The window bounds what is in this channel.
     sender: mpsc::Sender<Event>,
@@ -76,6 +83,7 @@ struct Chain {
     /// Those of the waiting blocks, by height.
     transfers: BTreeMap<u64, Vec<Transfer>>,
     room: watch::Sender<Room>,
+    follower: AbortHandle,
     inquiry: Option<AbortHandle>,
 }
 
@@ -86,11 +94,14 @@ impl Writer<'_> {
             return self.go_back(replaced);
         }
         self.waiting.split = database::split_bundles(self.connection)?;
+        self.waiting.stalled = coverage::stalled(self.connection)?;
         self.follow_new_ledgers()?;
         self.tasks.spawn(follow_network(self.shared.clone(), self.sender.clone()));
         while !self.shared.is_stopping.load(Relaxed) {
             for event in gather(events) {
                 match event {
+                    Event::Block { block, .. }
+                        if self.waiting.stalled.contains(&block.seal.header.ledger) => {}
                     Event::Block { block, transfers, has_more } => {
                         let header = &block.seal.header;
                         self.pace.note(header.ledger, header.slot, has_more);
@@ -111,10 +122,17 @@ impl Writer<'_> {
                         self.follow_new_ledgers()?;
                     }
                     Event::Alarm(Alarm::Replaced(tip)) => return self.go_back(tip),
-                    Event::Alarm(Alarm::Split(split)) => {
-                        database::raise(self.connection, &Alarm::Split(split.clone()))?;
-                        self.chain(split.missing_from).inquiry.take().inspect(|inquiry| inquiry.abort());
-                        self.waiting.split.extend(split.ids);
+                    Event::Alarm(Alarm::Split(split)) => self.note_split(split)?,
+                    // Its follower has read the block after all.
+                    Event::Stalled { ledger, height, .. }
+                        if self.chain(ledger).transfers.contains_key(&height)
+                            || self.chain(ledger).height >= height => {}
+                    Event::Stalled { ledger, height, split } => {
+                        self.note_split(split)?;
+                        self.chain(ledger).follower.abort();
+                        self.shared.troubles().remove(&ledger);
+                        self.waiting.stalled.insert(ledger);
+                        self.newly_stalled.insert(ledger, height);
                     }
                 }
             }
@@ -135,6 +153,17 @@ impl Writer<'_> {
         Ok(())
     }
 
+    /// Raises the alarm, unless it has for all these bundles. Their missing parts are no longer waited for.
+    fn note_split(&mut self, split: Box<Split>) -> Result<()> {
+        if !split.ids.iter().all(|id| self.waiting.split.contains(id)) {
+            database::raise(self.connection, &Alarm::Split(split.clone()))?;
+        }
+        let inquiry = self.chains.get_mut(&split.missing_from).and_then(|chain| chain.inquiry.take());
+        inquiry.inspect(|inquiry| inquiry.abort());
+        self.waiting.split.extend(split.ids);
+        Ok(())
+    }
+
     /// Stores the alarm that a chain was `replaced`, and takes the index back. While it could not be built again from there,
     /// it is kept as it is, with a trouble. Returns once it has gone back, or the indexer stops.
     fn go_back(&mut self, replaced: Tip) -> Result<()> {
@@ -142,34 +171,30 @@ impl Writer<'_> {
         self.shared.is_outdated.store(true, Relaxed);
         let mut stored_alarm = None;
         while !self.shared.is_stopping.load(Relaxed) {
-            let network = self.shared.files.network()?;
-            let way = Handle::current().block_on(rewind::way_back(
-                self.connection,
-                self.shared,
-                &network,
-                replaced,
-            ));
-            let database = self.connection.transaction()?;
-            let alarm =
-                stored_alarm.map_or_else(|| database::raise(&database, &Alarm::Replaced(replaced)), Ok)?;
-            match way {
-                Ok(mark) => {
-                    database::go_back(&database, &network, alarm, mark)?;
-                    database.commit()?;
-                    self.shared.is_outdated.store(false, Relaxed);
-                    self.shared.troubles().remove(&ITSELF);
-                    break;
-                }
-                Err(error) => {
-                    let kept = "it has stopped, and its answers are of chains that have been replaced";
-                    self.shared.complain(ITSELF, &error.context(kept));
-                    database.commit()?;
-                    stored_alarm = Some(alarm);
-                    std::thread::park_timeout(RETRY_AFTER);
-                }
-            }
+            let Err(error) = self.try_to_go_back(replaced, stored_alarm) else {
+                self.shared.is_outdated.store(false, Relaxed);
+                self.shared.troubles().remove(&ITSELF);
+                break;
+            };
+            let kept = "it has stopped, and its answers are of chains that have been replaced";
+            self.shared.complain(ITSELF, &error.context(kept));
+            stored_alarm =
+                stored_alarm.or_else(|| database::raise(self.connection, &Alarm::Replaced(replaced)).ok());
+            std::thread::park_timeout(RETRY_AFTER);
         }
         Ok(())
+    }
+
+    /// Unless the alarm is stored already, readers see it together with the index that has gone back.
+    fn try_to_go_back(&mut self, replaced: Tip, stored_alarm: Option<i64>) -> Result<()> {
+        let network = self.shared.files.network()?;
+        let mark =
+            Handle::current().block_on(rewind::way_back(self.connection, self.shared, &network, replaced))?;
+        let database = self.connection.transaction()?;
+        let alarm =
+            stored_alarm.map_or_else(|| database::raise(&database, &Alarm::Replaced(replaced)), Ok)?;
+        schema::go_back(&database, &network, alarm, mark)?;
+        Ok(database.commit()?)
     }
 
     fn chain(&mut self, ledger: Name) -> &mut Chain {
@@ -213,20 +238,24 @@ impl Writer<'_> {
 
     fn follow_new_ledgers(&mut self) -> Result<()> {
         for ledger in self.network.serving_ledgers() {
-            if self.chains.contains_key(&ledger.name) {
+            if self.chains.contains_key(&ledger.name) || self.waiting.stalled.contains(&ledger.name) {
                 continue;
             }
             let tip = database::tip(self.connection, ledger)?;
             self.pace.note(ledger.name, 0, false);
             let (sender, room) = watch::channel(Room { after: tip.height, blocks: self.window });
-            self.chains.insert(
-                ledger.name,
-                Chain { height: tip.height, transfers: BTreeMap::new(), room: sender, inquiry: None },
-            );
             let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
             let unpinned = database::unpinned(self.connection, ledger.name)?;
             let source = Source::new(shared, network, ledger.name);
-            self.tasks.spawn(Follower { source, tip, unpinned, room, events }.run());
+            let follower = self.tasks.spawn(Follower { source, tip, unpinned, room, events }.run());
+            let chain = Chain {
+                height: tip.height,
+                transfers: BTreeMap::new(),
+                room: sender,
+                follower,
+                inquiry: None,
+            };
+            self.chains.insert(ledger.name, chain);
         }
         Ok(())
     }
@@ -272,11 +301,15 @@ impl Writer<'_> {
         let database = self.connection.transaction()?;
         rewind::record(&database, self.shared.retention_s(), || {
             tokens::store(&database, blocks, &transfers)?;
-            let changes = replay::store(&database, &self.shared.opening, &self.network, blocks)?;
+            for (ledger, height) in std::mem::take(&mut self.newly_stalled) {
+                coverage::note_stalled(&database, ledger, height)?;
+            }
+            let changes = self.replayer.store(&database, &self.shared.opening, &self.network, blocks)?;
             history::store(&database, &self.network, blocks, &transfers, &changes, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
         crate::leavers::raise_splits(&database, &self.network, blocks)?;
+        schema::mark_version(&database)?;
         let added = blocks.iter().flat_map(parts).count() as u64;
         sales::review(&database, &self.shared.opening, added)?;
         database.commit()?;

@@ -6,7 +6,7 @@ use std::{cell::RefCell, net::TcpListener, rc::Rc, sync::Arc, time::Duration};
 use jsonrpsee::{RpcModule, server::Server, types::ErrorObjectOwned};
 use sb_client::api::{Method, MethodVisitor, each_method};
 use sb_group::{Message, Request};
-use sb_indexer::api::{Alarm, GetAlarms, GetHistory, Split, ask};
+use sb_indexer::api::{Alarm, GetAlarms, GetHistory, GetHoldings, Split, ask};
 use sb_indexer::{Config, Indexer, NetworkFiles};
 use sb_protocol::{Address, BundleId, Decision, Genesis, Name, Network, Step, action::kind::PAYMENTS};
 use sb_sim::Story;
@@ -154,6 +154,20 @@ async fn a_round_that_a_thief_has_split_raises_the_alarm_with_its_proof() {
         let rounds = alarm_for(url, split).await.rounds.into_iter();
         let decisions = Vec::from_iter(rounds.map(|round| round.into_certificate().unwrap()));
         assert_eq!(decisions[0].contradiction(&decisions[1], network), Some(split));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_index_goes_on_without_the_ledger_whose_block_a_thief_keeps_from_being_finalized() {
+    index_a_split(Story::start, async |url, _, [split, whole]| {
+        let question = || GetHistory { account: SHOP, before: None, limit: None };
+        let listed = first_entries(async || ask(url, question()).await.unwrap().value.entries).await;
+        assert_eq!(Vec::from_iter(listed.iter().map(|entry| entry.id)), [whole]);
+        let answer = ask(url, GetHoldings { account: SHOP }).await.unwrap();
+        assert_eq!(answer.value.not_covered, [LEDGERS[1]]);
+        assert!(answer.troubles[&LEDGERS[1]].contains("cannot finalize"), "{:?}", answer.troubles);
+        alarm_for(url, split).await;
     })
     .await;
 }

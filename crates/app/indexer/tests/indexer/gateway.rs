@@ -1,6 +1,6 @@
 //! A gateway whose chains a test writes by hand, so that it can show what no honest network would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -41,6 +41,15 @@ pub(crate) struct Chains {
     pub(crate) eth: crate::tokens::Eth,
     /// The method of [`NetworkFiles`] that panics when it is next called.
     pub(crate) panics_in: Option<&'static str>,
+    /// The ledger whose file of opening balances is missing.
+    pub(crate) lacks_balances_of: Option<Name>,
+    /// For how long every answer with a block is on its way.
+    pub(crate) round_trip: Duration,
+    /// How many blocks of [`MONEY`] that had been sent before are on their way again, and the most that were at once.
+    pub(crate) second_reads: (usize, usize),
+    sent: BTreeSet<(Name, u64)>,
+    /// It is added to the time of each new block.
+    pub(crate) time_ahead_ms: u64,
 }
 
 /// The operator's files are up to date, but may lack the retention.
@@ -51,8 +60,9 @@ impl NetworkFiles for Gateway {
         Ok(Network { retention_s, ..chains.network.clone() })
     }
 
-    fn imported(&self, _: Name) -> anyhow::Result<BTreeMap<Key, u64>> {
+    fn imported(&self, ledger: Name) -> anyhow::Result<BTreeMap<Key, u64>> {
         self.enter("imported");
+        anyhow::ensure!(self.chains().lacks_balances_of != Some(ledger), "its balances are missing");
         Ok(BTreeMap::new())
     }
 
@@ -95,6 +105,11 @@ impl Gateway {
             described: 0,
             eth: Default::default(),
             panics_in: None,
+            lacks_balances_of: None,
+            round_trip: Duration::from_millis(1),
+            second_reads: (0, 0),
+            sent: BTreeSet::new(),
+            time_ahead_ms: 0,
         };
         chains.add_ledger(MONEY, action::kind::PAYMENTS);
         chains.add_ledger(TICKETS, action::kind::TICKETING);
@@ -135,8 +150,15 @@ fn methods(chains: Arc<Mutex<Chains>>) -> RpcModule<Mutex<Chains>> {
         module.register_async_method(api::GetEncodedBlock::NAME, |parameters, chains, _| async move {
             let api::GetEncodedBlock { ledger, height } = parameters.parse()?;
             let block = chains.lock().unwrap().block(ledger, height)?.clone();
-            let delay = chains.lock().unwrap().busy_block_takes * u32::from(!block.own.is_empty());
-            tokio::time::sleep(delay + Duration::from_millis(1)).await;
+            let (delay, again) = {
+                let mut chains = chains.lock().unwrap();
+                let again = usize::from(!chains.sent.insert((ledger, height)) && ledger == MONEY);
+                let (now, most) = chains.second_reads;
+                chains.second_reads = (now + again, most.max(now + again));
+                (chains.busy_block_takes * u32::from(!block.own.is_empty()) + chains.round_trip, again)
+            };
+            tokio::time::sleep(delay).await;
+            chains.lock().unwrap().second_reads.0 -= again;
             Ok::<_, ErrorObjectOwned>(api::EncodedBlock(wire::encode(&block)))
         });
     registered.unwrap();
@@ -203,7 +225,7 @@ impl Chains {
             ledger,
             height,
             slot: height + self.added_after.get(&ledger).unwrap_or(&0),
-            sealed_at_ms: height * 1000,
+            sealed_at_ms: height * 1000 + self.time_ahead_ms,
             parent: self.blocks[&ledger].last().map(|block| block.seal.hash).unwrap_or_default(),
             own: root(own.iter().map(|single| single.id)),
             links: vec![SealedLink { group: BUILDER, number: height, accepted: root(section.accepted()) }],

@@ -1,7 +1,9 @@
 //! The indexer against chains that are written by hand. `superbuilder`'s tests run it against real ones.
 
+mod coverage;
 mod feed;
 mod gateway;
+mod old_backups;
 mod sales;
 mod seats;
 mod tokens;
@@ -13,7 +15,8 @@ use std::time::Duration;
 use gateway::{BUILDER, Gateway, MONEY, NETWORK, TICKETS};
 use sb_indexer::api::{self, Alarm, Answer, GetAlarms, GetHistory, GetHoldings, GetSales, Question};
 use sb_indexer::{Config, Indexer};
-use sb_protocol::{Address, Bundle, BundleId, Genesis, Name, Salt, ScarceEvent, Step, action::kind};
+use sb_protocol::action::{SELL_TICKET, SET_LIMIT, kind};
+use sb_protocol::{Address, Bundle, BundleId, Genesis, Name, Salt, ScarceEvent, Step};
 use tempfile::TempDir;
 
 const ALICE: Address = Address([1; 20]);
@@ -250,20 +253,17 @@ async fn opening_balances_count_for_every_sort_of_account_and_on_a_ledger_that_i
 }
 
 #[tokio::test]
-async fn a_block_that_is_forged_or_cannot_be_replayed_is_a_trouble_and_is_not_stored() {
-    for (is_forged, subject) in [(true, MONEY), (false, Name::new("indexer"))] {
-        let stage = Stage::new().await;
-        {
-            let mut chains = stage.gateway.chains();
-            chains.seal(MONEY, &[&payment(ALICE, 1), &payment(ALICE, 100)], &[]);
-            chains.blocks.get_mut(&MONEY).unwrap()[0].own.truncate(if is_forged { 1 } else { 2 });
-        }
-
-        let complains = async || stage.ask(GetAlarms::default()).await.troubles.contains_key(&subject);
-        until("it complains", complains).await;
-
-        assert_eq!((stage.owns(ALICE).await, stage.history(ALICE).await), ([100, 0], vec![]));
+async fn a_block_that_is_forged_is_a_trouble_and_is_not_stored() {
+    let stage = Stage::new().await;
+    {
+        let mut chains = stage.gateway.chains();
+        chains.seal(MONEY, &[&payment(ALICE, 1), &payment(ALICE, 100)], &[]);
+        chains.blocks.get_mut(&MONEY).unwrap()[0].own.truncate(1);
     }
+
+    until("it complains", async || stage.ask(GetAlarms::default()).await.troubles.contains_key(&MONEY)).await;
+
+    assert_eq!((stage.owns(ALICE).await, stage.history(ALICE).await), ([100, 0], vec![]));
 }
 
 #[tokio::test]
@@ -528,4 +528,45 @@ async fn the_index_outlasts_a_restore_to_before_it_began_to_record_the_way_back(
     assert_eq!(stage.caught_up(1).await.len(), 1);
     assert_eq!(stage.owns(ALICE).await, [91, 0]);
     assert!(stage.ask(GetAlarms::default()).await.troubles.is_empty());
+}
+
+#[tokio::test]
+async fn a_sale_that_format_11_has_let_past_a_limit_that_was_put_back_is_indexed() {
+    for is_put_back in [true, false] {
+        let stage = Stage::new().await;
+        let step = |action, amount| Step { asset: EVENT, amount, ..Step::new(TICKETS, action, SELLER) };
+        let single = |steps| Bundle { steps, ..payment(ALICE, 0) };
+        let mut steps = vec![step(SET_LIMIT, 1), Step { to: ALICE, ..step(SELL_TICKET, 1) }];
+        steps.extend(is_put_back.then(|| step(SET_LIMIT, 0)));
+        stage.gateway.chains().land(&[&purchase(ALICE)]);
+        stage.gateway.chains().land(&[&single(steps)]);
+
+        if is_put_back {
+            stage.caught_up(0).await;
+            assert_eq!(stage.owns(ALICE).await, [90, 2]);
+        } else {
+            let troubles = async || format!("{:?}", stage.ask(GetAlarms::default()).await.troubles);
+            until("it complains", async || troubles().await.contains("OverLimit")).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_index_that_is_behind_reads_several_blocks_again_in_one_round_trip() {
+    let mut stage = Stage::new().await;
+    stage.indexer = None;
+    stage.gateway.chains().round_trip = Duration::from_millis(100);
+    for expires_at in 0..40 {
+        let steps = vec![
+            Step::transfer(MONEY, ALICE, BOB, 1),
+            Step { asset: EVENT, ..Step::new(TICKETS, SET_LIMIT, SELLER) },
+        ];
+        stage.gateway.chains().land(&[&Bundle { steps, expires_at, ..payment(ALICE, 1) }]);
+    }
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+
+    stage.caught_up(0).await;
+
+    assert_eq!(stage.owns(ALICE).await, [60, 0]);
+    assert!(stage.gateway.chains().second_reads.1 >= 4, "it gains one block in a round trip");
 }
