@@ -3,7 +3,7 @@
 use sb_protocol::{Block, Name, Network};
 
 use crate::api::{Alarm, Split};
-use crate::transfers::Transfer;
+use crate::standards::Transfer;
 
 pub(crate) enum Event {
     /// With `has_more`, its ledger has sealed a later one.

@@ -11,12 +11,12 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::Shared;
 use crate::api::{Alarm, Tip};
 use crate::event::Event;
 use crate::inquiry;
-use crate::source::{AT_ONCE, Fetched, RETRY_AFTER, Source};
-use crate::transfers::Transfer;
+use crate::shared::{AT_ONCE, Shared, patience_after};
+use crate::source::{Fetched, RETRY_AFTER, Source};
+use crate::standards::Transfer;
 use crate::unpinned::{self, Unpinned};
 
 /// A follower that has had no room for so long begins to fill the reserve.
@@ -59,7 +59,7 @@ impl Follower {
         loop {
             let room = self.room.wait_for(|room| room.after + room.blocks > self.tip.height);
             let event = match timeout(HELD_UP_AFTER, room).await.map(|room| room.is_ok()) {
-                Ok(true) => self.next_event(&mut checked, &mut filler, crate::patience_after(failures)).await,
+                Ok(true) => self.next_event(&mut checked, &mut filler, patience_after(failures)).await,
                 Ok(false) => return,
                 Err(_) => {
                     self.fill_reserve(&mut filler);

@@ -11,7 +11,7 @@ use crate::database::{self, execute};
 use crate::feed::{self, Changes};
 use crate::order::{Placed, as_they_ran};
 use crate::sales;
-use crate::transfers::Transfer;
+use crate::standards::Transfer;
 
 /// A bundle that is `split` is not listed.
 pub(crate) fn store(

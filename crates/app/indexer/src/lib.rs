@@ -38,6 +38,7 @@ mod sales;
 mod schema;
 mod seats;
 mod server;
+mod shared;
 mod source;
 mod standards;
 mod tokens;
@@ -45,32 +46,23 @@ mod transfers;
 mod unpinned;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use sb_client::Client;
-use sb_execution::Key;
-use sb_protocol::{Genesis, Name, Network};
+use sb_protocol::Genesis;
 use tokio::runtime::{self, Runtime};
 
+pub use crate::opening::NetworkFiles;
 use crate::opening::Opening;
 use crate::reserve::Reserve;
-
-/// For how long a call is tried before it counts as a trouble.
-const PATIENCE: Duration = Duration::from_secs(10);
-
-/// A busy block on a slow line needs longer, so the patience doubles with each failure in a row, twice at most.
-fn patience_after(failures: u32) -> Duration {
-    PATIENCE * (1 << failures.min(2))
-}
+use crate::shared::{PATIENCE, Shared};
 
 /// What an indexer needs.
 pub struct Config {
@@ -84,23 +76,6 @@ pub struct Config {
     pub gateways: Vec<String>,
 }
 
-/// What no gateway can tell, or should be trusted to.
-pub trait NetworkFiles: Send + Sync {
-    /// The network's description now, with the ledgers that are in service.
-    fn network(&self) -> Result<Network>;
-
-    /// The counters that one of those ledgers has imported. They take the place of the genesis's.
-    fn imported(&self, ledger: Name) -> Result<BTreeMap<Key, u64>>;
-
-    /// What one of those ledgers has opened with, given the network's `genesis`.
-    fn genesis_of(&self, _ledger: Name, genesis: Genesis) -> Result<Genesis> {
-        Ok(genesis)
-    }
-
-    /// Whether an EVM ledger has opened with the shop, and not with a genesis of its own.
-    fn has_shop(&self, ledger: Name) -> Result<bool>;
-}
-
 /// A running indexer, on threads of its own. Dropping it stops it.
 pub struct Indexer {
     address: SocketAddr,
@@ -109,23 +84,6 @@ pub struct Indexer {
     lock: File,
     /// The device and the inode of the database that it writes to.
     database_file: (u64, u64),
-}
-
-/// What its threads have in common.
-struct Shared {
-    database: PathBuf,
-    client: Client,
-    gateways: Vec<String>,
-    files: Arc<dyn NetworkFiles>,
-    opening: Opening,
-    reserve: Reserve,
-    /// The longest that the file or a gateway has named, or 0. The file may be old, and what is pruned stays so.
-    retention_s: AtomicU32,
-    /// Why a ledger, or the indexer itself, makes no progress just now.
-    troubles: Mutex<BTreeMap<Name, String>>,
-    /// Whether a chain has been replaced, and the index has not gone back so far.
-    is_outdated: AtomicBool,
-    is_stopping: AtomicBool,
 }
 
 impl Indexer {
@@ -195,27 +153,5 @@ impl Drop for Indexer {
         }
         // Closing is not enough while a child that this process is starting has a copy of the file.
         let _ = self.lock.unlock();
-    }
-}
-
-impl Shared {
-    fn note_retention(&self, network: &Network) {
-        self.retention_s.fetch_max(network.retention_s.unwrap_or_default(), Relaxed);
-    }
-
-    fn retention_s(&self) -> Option<u32> {
-        Some(self.retention_s.load(Relaxed)).filter(|&it| it > 0)
-    }
-
-    fn troubles(&self) -> MutexGuard<'_, BTreeMap<Name, String>> {
-        self.troubles.lock().expect("nothing panics while it is held")
-    }
-
-    /// Notes a trouble, and logs it if it is new.
-    fn complain(&self, subject: Name, error: &anyhow::Error) {
-        let trouble = format!("{error:#}");
-        if self.troubles().insert(subject, trouble.clone()).as_ref() != Some(&trouble) {
-            tracing::warn!("the index waits for {subject}: {trouble}");
-        }
     }
 }

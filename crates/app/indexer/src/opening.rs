@@ -12,8 +12,24 @@ use hashbrown::{HashMap, HashSet};
 use sb_execution::{Key, Rulebook};
 use sb_protocol::{Address, Departures, Genesis, Name, Network, wire};
 
-use crate::NetworkFiles;
 use crate::holdings::Owned;
+
+/// What no gateway can tell, or should be trusted to.
+pub trait NetworkFiles: Send + Sync {
+    /// The network's description now, with the ledgers that are in service.
+    fn network(&self) -> Result<Network>;
+
+    /// The counters that one of those ledgers has imported. They take the place of the genesis's.
+    fn imported(&self, ledger: Name) -> Result<BTreeMap<Key, u64>>;
+
+    /// What one of those ledgers has opened with, given the network's `genesis`.
+    fn genesis_of(&self, _ledger: Name, genesis: Genesis) -> Result<Genesis> {
+        Ok(genesis)
+    }
+
+    /// Whether an EVM ledger has opened with the shop, and not with a genesis of its own.
+    fn has_shop(&self, ledger: Name) -> Result<bool>;
+}
 
 pub(crate) struct Opening {
     pub(crate) genesis: Genesis,

@@ -12,7 +12,7 @@ use sb_protocol::{Block, Name, wire};
 use tokio::task::block_in_place;
 
 use crate::database::{execute, value};
-use crate::transfers::Transfer;
+use crate::standards::Transfer;
 
 const SCHEMA: &str = "PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
     CREATE TABLE IF NOT EXISTS blocks (ledger TEXT, height INTEGER, bytes BLOB, PRIMARY KEY (ledger, height));";

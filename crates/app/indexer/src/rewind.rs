@@ -10,9 +10,9 @@ use rusqlite::{Connection, Row, params};
 use sb_client::{ApiError, Client, api};
 use sb_protocol::{Hash, Name, Network, wire};
 
-use crate::Shared;
 use crate::api::Tip;
 use crate::database::{self, LISTS, STATE, execute};
+use crate::shared::Shared;
 
 /// A restore is mostly from a recent backup, so every mark is kept for this long, or for the retention if that is longer.
 const ALL_KEPT_S: u64 = 86_400;
@@ -88,12 +88,18 @@ fn watch(database: &Connection, table: &str) -> Result<()> {
     let columns = database::rows(database, "SELECT name, pk > 0 FROM pragma_table_info(?)", [table], read)?;
     let values = Vec::from_iter(columns.iter().map(|(name, _)| format!("' || quote(old.{name}) || '")));
     let keys = columns.iter().filter(|(_, is_key)| *is_key);
+    let is_same = Vec::from_iter(keys.clone().map(|(name, _)| format!("{name} = new.{name}"))).join(" AND ");
     let keys = Vec::from_iter(keys.map(|(name, _)| format!("{name} = ' || quote(new.{name}) || '")));
     let put_back = format!("'REPLACE INTO {table} VALUES ({})'", values.join(","));
     let take_out = format!("'DELETE FROM {table} WHERE {}'", keys.join(" AND "));
-    for (change, undo) in [("INSERT", &take_out), ("UPDATE", &put_back), ("DELETE", &put_back)] {
+    // A row that is replaced is deleted first, and to put that one back is enough.
+    let is_new = &*format!("NOT EXISTS (SELECT 1 FROM {table} WHERE {is_same})");
+    for (change, when, undo) in
+        [("INSERT", is_new, &take_out), ("UPDATE", "1", &put_back), ("DELETE", "1", &put_back)]
+    {
         database.execute_batch(&format!(
-            "CREATE TEMP TRIGGER {table}_{change} AFTER {change} ON {table} BEGIN INSERT INTO undo (sql) VALUES ({undo}); END"
+            "CREATE TEMP TRIGGER {table}_{change} BEFORE {change} ON {table} WHEN {when}
+            BEGIN INSERT INTO undo (sql) VALUES ({undo}); END"
         ))?;
     }
     Ok(())

@@ -15,8 +15,9 @@ use sb_client::ApiError;
 
 use crate::answers::Snapshot;
 use crate::api::{Answer, MAX_ANSWER_BYTES, Question};
+use crate::disk;
 use crate::monitor::{Look, WithPages};
-use crate::{Shared, disk};
+use crate::shared::Shared;
 
 /// How many calls read the database at once.
 pub(crate) const READERS: usize = 4;

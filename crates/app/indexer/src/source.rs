@@ -10,13 +10,12 @@ use sb_client::{ApiError, api};
 use sb_protocol::{Block, Name, Network, SignedAt, SignedHeader, action::kind, root};
 use tokio::{task::JoinSet, time::sleep};
 
-use crate::Shared;
 use crate::cut::parts;
-use crate::transfers::{Transfer, TransferReader};
+use crate::shared::{AT_ONCE, Shared, patience_after};
+use crate::standards::Transfer;
+use crate::transfers::TransferReader;
 
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// How many blocks are fetched at once while it catches up.
-pub(crate) const AT_ONCE: u64 = 8;
 
 pub(crate) struct Source {
     pub(crate) shared: Arc<Shared>,
@@ -127,7 +126,7 @@ impl Source {
         async move {
             let mut failures = 0;
             loop {
-                match source.reserve_next(after, crate::patience_after(failures)).await {
+                match source.reserve_next(after, patience_after(failures)).await {
                     Ok(height) => (after, failures) = (height, 0),
                     Err(error) => {
                         tracing::debug!("the reserve waits for {}: {error:#}", source.ledger);

@@ -2,8 +2,20 @@
 
 use alloy_primitives::{B256, U256};
 use alloy_sol_types::{SolEvent, sol};
-use sb_protocol::Address;
+use sb_protocol::{Address, BundleId, Name};
 use serde::{Deserialize, Serialize};
+
+/// What one log of a bundle has moved.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Transfer {
+    pub(crate) bundle: BundleId,
+    pub(crate) ledger: Name,
+    pub(crate) contract: Address,
+    pub(crate) from: Address,
+    pub(crate) to: Address,
+    pub(crate) token: Token,
+    pub(crate) amount: U256,
+}
 
 mod erc20 {
     super::sol! {

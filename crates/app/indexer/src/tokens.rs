@@ -17,8 +17,7 @@ use crate::api::{Holding, Holdings, Tokens};
 use crate::database::{self, execute, rows};
 use crate::holdings::Owned;
 use crate::opening::Opening;
-use crate::standards::Token;
-use crate::transfers::Transfer;
+use crate::standards::{Token, Transfer};
 
 /// The most ids that are listed for one contract. Anyone can send an account tokens.
 const MAX_IDS: usize = 500;

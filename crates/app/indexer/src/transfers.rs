@@ -9,36 +9,24 @@ use std::{
     time::{Duration, Instant},
 };
 
-use alloy_primitives::{B256, Bytes, U64, U256};
+use alloy_primitives::{B256, Bytes, U64};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use hashbrown::{HashMap, HashSet};
 use jsonrpsee::core::client::Error;
 use sb_client::{Connection, api};
 use sb_protocol::{Address, Block, BundleId, Name};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::json;
 
-use crate::Shared;
 use crate::cut::parts;
 use crate::inquiry::still_holds;
-use crate::source::AT_ONCE;
-use crate::standards::{self, TOPICS, Token};
+use crate::shared::{AT_ONCE, Shared};
+use crate::standards::{self, TOPICS, Transfer};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// The code of an error that says that a block is pruned.
 const PRUNED: i32 = 4444;
-
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Transfer {
-    pub(crate) bundle: BundleId,
-    pub(crate) ledger: Name,
-    pub(crate) contract: Address,
-    pub(crate) from: Address,
-    pub(crate) to: Address,
-    pub(crate) token: Token,
-    pub(crate) amount: U256,
-}
 
 /// Those of each bundle in one `eth_` block. A bundle without any has an entry too.
 type ByBundle = HashMap<BundleId, Vec<Transfer>>;
@@ -207,7 +195,7 @@ async fn logs_from_receipts(
         let asked = Instant::now();
         let receipt: Receipt = loop {
             match connection.request("eth_getTransactionReceipt", [transaction.hash], patience).await {
-                Err(Error::Call(_)) if asked.elapsed() < crate::PATIENCE => {
+                Err(Error::Call(_)) if asked.elapsed() < crate::shared::PATIENCE => {
                     tokio::time::sleep(ASK_AGAIN_AFTER).await
                 }
                 receipt => break receipt?,

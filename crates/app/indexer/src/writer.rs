@@ -19,9 +19,10 @@ use crate::cut::{Cut, Missing, Waiting, parts};
 use crate::event::Event;
 use crate::follower::{Follower, NETWORK_FILE, Room, follow_network};
 use crate::pace::Pace;
+use crate::shared::{Shared, patience_after};
 use crate::source::Source;
-use crate::transfers::Transfer;
-use crate::{Shared, database, history, inquiry, rewind, sales, schema, tokens};
+use crate::standards::Transfer;
+use crate::{database, history, inquiry, rewind, sales, schema, tokens};
 
 /// The subject of the troubles that are no ledger's.
 pub(crate) const ITSELF: Name = Name::new("indexer");
@@ -283,7 +284,7 @@ impl Writer<'_> {
         let (shared, network, events) = (self.shared.clone(), self.network.clone(), self.sender.clone());
         chain.inquiry = Some(self.tasks.spawn(async move {
             // After an error the parts are still missing, and so are asked about again.
-            let client = shared.client.clone().with_patience(crate::patience_after(u32::MAX));
+            let client = shared.client.clone().with_patience(patience_after(u32::MAX));
             let Ok(Some(finding)) = inquiry::inquire(&client, &network, ledger, missing).await else {
                 return tokio::time::sleep(INQUIRY_GAP).await;
             };
