@@ -298,7 +298,7 @@ impl Engine for EvmEngine {
         self.cursors.apply(note);
     }
 
-    fn was_restored(&mut self) {
+    fn went_back(&mut self) {
         self.cursors.mark_replaced();
     }
 

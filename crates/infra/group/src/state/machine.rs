@@ -99,8 +99,8 @@ pub trait RoleState: Sized + Send + 'static {
     /// Fails a pending bundle for `reason`, unless its fate is no longer this group's alone to say.
     fn withdraw(&mut self, id: &BundleId, reason: Reason, change: &mut Change);
 
-    /// Learns that a restore has given up whatever once followed this point of its log.
-    fn was_restored(&mut self) {}
+    /// Learns that a restore, or an override that cannot list its losses, has given up whatever once followed this point of its log.
+    fn went_back(&mut self) {}
 
     /// Learns that a revision has added `ledger` to the network.
     fn add_ledger(&mut self, _ledger: Name) {}
@@ -472,7 +472,7 @@ impl<C: RoleState> GroupMachine<C> {
                 if !is_complete {
                     let last_ms = self.time_ms.saturating_sub(change.running.doubted_ms);
                     self.given_up.begin(if has_forked { 0 } else { last_ms });
-                    self.is_restored.then(|| core.was_restored());
+                    core.went_back();
                 }
             }
             Command::ForkedAt(at_ms) => self.given_up.begin(at_ms.saturating_sub(change.running.doubted_ms)),

@@ -83,7 +83,7 @@ impl Cursors {
         Reply::Unchecked(wire::encode(&Answer::Word(U256::from(may_tell))).into()).into()
     }
 
-    /// Each filter may have told of blocks that a restore has given up.
+    /// Each filter may have told of blocks that a recovery has given up.
     pub(crate) fn mark_replaced(&mut self) {
         let moves = self.logged.0.iter_mut().flat_map(BTreeMap::values_mut);
         moves.for_each(|last| last.to = last.to.max(CursorMove::REPLACED));

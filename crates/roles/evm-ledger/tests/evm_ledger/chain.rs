@@ -179,9 +179,9 @@ fn a_head_names_its_format_from_format_11_and_is_read_back_whole_in_each() {
 }
 
 #[test]
-fn a_restore_ends_every_filter_and_an_override_ends_none() {
+fn a_restore_ends_every_filter_and_an_override_that_lists_its_losses_ends_none() {
     let (filter, wanted) = (B256::ZERO, CursorMove { from: U256::ZERO, to: U256::ONE, token: 1 });
-    for (restored, expected) in [(false, wanted.to), (true, CursorMove::REPLACED)] {
+    for (is_complete, expected) in [(true, wanted.to), (false, CursorMove::REPLACED)] {
         let mut chain = Chain::found(12);
         let ask = |chain: &Chain, query: Query| {
             chain.machine.core.engine().query(&chain.store, &query.encode(), 0).reply
@@ -191,10 +191,7 @@ fn a_restore_ends_every_filter_and_an_override_ends_none() {
         };
         chain.log(Command::Own(LedgerCommand::Note(note)));
 
-        let file = serde_json::json!({ "format": { "number": 12 }, "restored": restored }).to_string().into();
-        let network = Arc::new(Network { revision: 2, ..Network::clone(&chain.network) });
-        chain.log(Command::Configure(Configuration { file, ..network.into() }.into()));
-        chain.log(Command::Lost { singles: Vec::new(), is_complete: false, has_forked: false });
+        chain.log(Command::Lost { singles: Vec::new(), is_complete, has_forked: false });
         chain.restart();
         let Reply::Unchecked(cursor) = ask(&chain, Query::RaiseCursor { filter, at_least: U256::ZERO })
         else {
