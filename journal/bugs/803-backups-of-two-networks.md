@@ -19,4 +19,4 @@
 
 **What is left.** A restore from archives does not know where the backups are, and one from a place that it cannot write to only warns. Until the restored network's first backup, such a place shows the abandoned network alone. If the newest backup is restored and the old network and its timer run on, against the manual, that looks just like a rehearsal, and a plain restore takes its later backup. A `backup` of release 0.4.0 heeds no claim.
 
-**Tests.** `a_slow_backup_keeps_its_number_and_its_objects_while_another_network_takes_several`, `a_number_that_two_networks_share_restores_neither_unasked`, `a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up` and `networks_that_begin_at_once_never_share_a_number`.
+**Tests.** `a_slow_backup_keeps_its_number_and_its_objects_while_another_network_takes_several`, `a_number_that_two_networks_share_restores_neither_unasked`, `a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up` and `networks_that_begin_at_once_never_share_a_number`. `a_network_that_is_abandoned_for_its_newest_backup_and_backs_up_again_is_not_restored_unasked` is expected to fail.

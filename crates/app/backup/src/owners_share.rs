@@ -130,6 +130,11 @@ impl OwnersShare {
         Ok(Self { ledger, frames: ReadOnlyDisk::open(&path.join(FRAMES))?, file, cut, random })
     }
 
+    /// The restored network.
+    pub fn file(&self) -> &NetworkFile {
+        &self.file
+    }
+
     /// The cut.
     pub fn summary(&self) -> Summary {
         Summary::of(&self.cut)

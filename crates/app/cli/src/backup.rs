@@ -53,8 +53,9 @@ pub(crate) fn run(Arguments { destination, keep, verify, store, operator }: Argu
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let options = BackupOptions { keep, verify, credentials: store.credentials() };
     let begun_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let (operator, place) = (operator.open()?, destination.clone());
     let Taken { number, summary, bytes, written_bytes, old_objects, lost_objects, spared, other_series } =
-        sb_backup::take(&operator.open()?, &destination, options)?;
+        destination.while_it_answers(move || sb_backup::take(&operator, &place, options))?;
     let [all_mb, written_mb] = [bytes, written_bytes].map(|bytes| bytes as f64 / 1e6);
     say!(
         "Backup {number} is complete in {destination}: {all_mb:.1} MB, with {written_mb:.1} MB newly written."

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use sb_backup::OwnersShare;
 use sb_node::NetworkFile;
-use sb_node::deploy::{Host, LedgerDescription, Override, Ownership, Role};
+use sb_node::deploy::{Host, LaterBundles, LedgerDescription, Override, Ownership, Role};
 use sb_protocol::{Name, NodeId};
 
 use crate::admin::{self, Replicas, Upkeep};
@@ -72,7 +72,7 @@ enum Command {
     },
     /// Take the ledger back to the cut of a restore that the operator has made.
     Restore {
-        /// The folder that the operator has sent.
+        /// The folder that the operator has sent. Or its `network.toml`, if the restore is to before the ledger joined.
         share: PathBuf,
         /// Give a host a new address.
         #[arg(long, value_name = "NAME=ADDRESS", value_parser = restore::name_and_address)]
@@ -126,9 +126,29 @@ pub(crate) async fn run(Arguments { owner, network, patience_s, command }: Argum
                 Ok(ExitCode::FAILURE)
             };
         }
+        Command::Restore { share, .. } if share.is_file() => {
+            let restored = NetworkFile::load(&share)?;
+            owner.check_left_out(&restored)?;
+            say!(
+                "The network has gone back to before {} joined, so each of its bundles is split.",
+                owner.ledger()
+            )?;
+            show(&owner.later_bundles(&restored, 0).await?.context("this is the owner's own network file")?)?;
+            say!("To take part again, begin a new ledger with `superbuilder owner init`.")?;
+            return Ok(ExitCode::SUCCESS);
+        }
         Command::Restore { share, host, accept_data_loss } => {
             let share = OwnersShare::read(&share, &owner)?;
             say!("{}\n\n{}\n", share.summary(), restore::WARNING)?;
+            say!(
+                "If you consent, {0} goes back with the other ledgers. If not, it keeps its parts of the bundles after \
+                 the cut, and they lose theirs.",
+                owner.ledger()
+            )?;
+            match owner.later_bundles(share.file(), share.summary().time_ms).await {
+                Ok(later) => later.as_ref().map_or(Ok(()), show)?,
+                Err(error) => say!("Those bundles cannot be listed now: {error:#}.")?,
+            }
             ensure!(accept_data_loss, "nothing has been written. To go on, give --accept-data-loss");
             sb_node::raise_open_files_limit()?;
             share.consent(&mut owner, &BTreeMap::from_iter(host))?;
@@ -149,6 +169,17 @@ pub(crate) async fn run(Arguments { owner, network, patience_s, command }: Argum
     }
     owner.finish(patience).await?;
     done()
+}
+
+fn show(LaterBundles { ids, file, is_complete }: &LaterBundles) -> Result<()> {
+    say!("Bundles that it has applied since the cut, or in a link that was open then: {}", ids.len())?;
+    ids.iter().try_for_each(|id| say!("  {id}"))?;
+    if !is_complete {
+        say!("The list may be INCOMPLETE, since the ledger no longer has its oldest blocks.")?;
+    }
+    file.iter().try_for_each(|it| {
+        say!("They are kept in {}, as they were signed. Send that to the operator.", it.display())
+    })
 }
 
 fn done() -> Result<ExitCode> {

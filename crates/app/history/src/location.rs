@@ -6,14 +6,15 @@ use std::fs::{DirBuilder, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use sb_protocol::format::Format;
 
+use crate::looks::Looks;
 use crate::prefix::under_prefix;
 
 /// A store that does not answer is given up after a few seconds. The command can be repeated.
@@ -94,6 +95,19 @@ impl Location {
             DirBuilder::new().recursive(true).mode(0o700).create(path.join(part))?;
         }
         Ok(path.ancestors().take(missing + 1).try_for_each(|folder| File::open(folder)?.sync_all())?)
+    }
+
+    /// Runs `work`, however long it takes, unless this is a folder whose mount hangs meanwhile. The work is then left
+    /// behind on its thread, and the program should end.
+    pub fn while_it_answers<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Self::Folder(path) = self.clone() else { return work() };
+        // No cache can answer for a name that has never been asked for.
+        let look =
+            move || _ = path.join(UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos().to_string()).exists();
+        Looks::new().watch(look, work).with_context(|| format!("cannot use {self}"))?
     }
 
     /// A folder must exist. Nothing is asked of a bucket yet.

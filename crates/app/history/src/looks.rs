@@ -9,6 +9,8 @@ use anyhow::{Result, bail, ensure};
 /// As long as a bucket has to answer before it counts as frozen.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+const LOOKS_PER_PATIENCE: u32 = 10;
+
 /// Those to one folder.
 pub(crate) struct Looks {
     patience: Duration,
@@ -45,11 +47,48 @@ impl Looks {
         };
         result
     }
+
+    /// Runs `work` on a thread of its own, and repeats `look` meanwhile. It leaves the work behind if a look hangs.
+    pub(crate) fn watch<T: Send + 'static>(
+        &self,
+        look: impl Fn() + Clone + Send + 'static,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let (sender, result) = mpsc::channel();
+        let worker =
+            std::thread::Builder::new().name("watched".into()).spawn(move || _ = sender.send(work()))?;
+        loop {
+            match result.recv_timeout(self.patience / LOOKS_PER_PATIENCE) {
+                Ok(result) => return Ok(result),
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    let look = look.clone();
+                    self.run(move || {
+                        look();
+                        Ok(())
+                    })?;
+                }
+                Err(mpsc::RecvTimeoutError::Disconnected) => {
+                    std::panic::resume_unwind(worker.join().expect_err("it has sent nothing"))
+                }
+            }
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn work_that_hangs_is_given_up_once_a_look_hangs_too() {
+        let looks = Looks { patience: Duration::from_millis(10), ..Looks::new() };
+        let mount = Arc::new(std::sync::Mutex::new(()));
+        let (_hangs, in_use) = (mount.lock(), mount.clone());
+        let touch = move || drop(in_use.lock());
+
+        assert!(looks.watch(touch.clone(), touch).is_err());
+        assert_eq!(Looks::new().watch(|| {}, || 7).unwrap(), 7);
+    }
 
     #[test]
     fn a_look_that_hangs_fails_and_so_do_all_others_until_it_returns() {

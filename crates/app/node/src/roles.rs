@@ -11,7 +11,7 @@ use sb_execution::Rulebook;
 use sb_group::{AWAITED_GAUGE, Configuration, Gauge, GroupMachine, Leader, MemberHint, Server, ServerStatus};
 use sb_host::Host;
 use sb_ledger::engine::{Authority, EngineKind};
-use sb_ledger::{BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
+use sb_ledger::{AppliedParts, BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
 use sb_protocol::{Address, Name, PublicKey};
 use sb_replica::unfinished_work;
 
@@ -143,6 +143,10 @@ fn holding<P: Hosted>(mut process: P, secrets: &GroupSecrets) -> P {
 trait Governed: Leader + Sized + 'static {
     fn set_policy(_: &mut Self::Settings, _: Box<dyn Policy>) {}
 
+    fn applied_parts(_: &Server<Self>) -> Option<AppliedParts> {
+        None
+    }
+
     fn authority(_: &Self::RoleState, _: &[Address]) -> Option<Authority> {
         None
     }
@@ -161,6 +165,10 @@ impl Governed for BuilderLeader {
 impl Governed for LedgerLeader {
     fn authority(state: &LedgerState, creators: &[Address]) -> Option<Authority> {
         state.engine().authority(creators)
+    }
+
+    fn applied_parts(server: &Server<Self>) -> Option<AppliedParts> {
+        Some(server.core()?.applied_parts(server.store()?))
     }
 
     fn set_policy(settings: &mut LedgerSettings, policy: Box<dyn Policy>) {
@@ -208,6 +216,10 @@ impl<L: Governed> Hosted for Server<L> {
 
     fn lost_singles(&self, skip: usize) -> impl Iterator<Item = ListedSingle> {
         self.lost_singles(skip)
+    }
+
+    fn applied_parts(&self) -> Option<AppliedParts> {
+        L::applied_parts(self)
     }
 
     fn set_policy(&mut self, policy: Box<dyn Policy>) {

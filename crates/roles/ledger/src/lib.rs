@@ -44,8 +44,8 @@ use sb_host::{Disk, Fatal, Host};
 use sb_protocol::{Genesis, GroupKey};
 use sb_replica::ReplicaConfig;
 pub use state::{
-    Abridged, AbridgedBatch, BadCertificate, Batch, Delivery, HeldCandidate, LedgerCommand, LedgerEvent,
-    LedgerSetup, LedgerState, SheetDelivery,
+    Abridged, AbridgedBatch, AppliedParts, BadCertificate, Batch, Delivery, HeldCandidate, LedgerCommand,
+    LedgerEvent, LedgerSetup, LedgerState, SheetDelivery,
 };
 
 /// One replica of a ledger.

@@ -424,8 +424,58 @@ async fn a_restore_to_before_an_owner_joined_asks_before_it_splits_its_bundles()
     assert_refused(fleet.run(restore).await, "parking-0 belongs to another party, joined after the cut");
     assert!(!fleet.path("restored").exists());
     fleet.run(&format!("{restore} --accept-split-bundles")).await.unwrap();
-    //LIST
-    let _ = (owner, split);
+    send(&fleet.path("restored/operator/network.toml"), &owner.path("restored.toml"));
+    assert_eq!(listed_in(&owner.run("restore restored.toml").await.unwrap()), [split]);
+}
+
+fn listed_in(said: &str) -> Vec<BundleId> {
+    said.lines().filter_map(|line| line.strip_prefix("  ")?.parse().ok()).collect()
+}
+
+#[tokio::test]
+async fn an_owner_is_shown_just_the_bundles_that_its_refusal_of_a_restore_would_split() {
+    let mut fleet = Fleet::found(3).await;
+    let owner = Owner::join(&fleet).await;
+    let whole = park(&fleet, 1).await;
+    // Its link has then ended.
+    eventually("it has a receipt", async || fleet.client().call(api::GetReceipt { id: whole }).await.ok())
+        .await;
+    back_up_with(&fleet, whole).await;
+    let finalized = park(&fleet, 2).await;
+    eventually("it has a receipt", async || {
+        fleet.client().call(api::GetReceipt { id: finalized }).await.ok()
+    })
+    .await;
+    let last = park(&fleet, 3).await;
+    lose_everything(&mut fleet, 0..3).await;
+
+    let said = fleet.run("restore safe --out restored --accept-data-loss").await.unwrap();
+    send(&fleet.path("restored/owners/parking-0"), &owner.path("share"));
+    let shown = owner.run("restore share").await.unwrap_err();
+
+    assert!(said.contains("parking-0 goes back only if") && !(said + &shown).contains("No bundle is split"));
+    assert_eq!(listed_in(&shown), [finalized, last], "{shown}");
+    let saved = Vec::from_iter(files_in(&owner.path("owner/split")).into_values().flatten());
+    let read = |line| serde_json::from_str::<sb_protocol::CheckedBundle>(line).unwrap().bundle.steps;
+    assert_eq!(Vec::from_iter(str::from_utf8(&saved).unwrap().lines().map(read)), [purchase(), purchase()]);
+}
+
+/// Known issue 712a.
+#[tokio::test]
+#[should_panic(expected = "the space is not paid for")]
+async fn a_bundle_stays_whole_though_its_owner_does_not_consent_to_a_restore() {
+    let mut fleet = Fleet::found(3).await;
+    let _owner = Owner::join(&fleet).await;
+    back_up_with(&fleet, park(&fleet, 1).await).await;
+    park(&fleet, 2).await;
+    lose_everything(&mut fleet, 0..3).await;
+    fleet.run("restore safe --out restored --accept-data-loss").await.unwrap();
+    boot_restored(&mut fleet);
+
+    let read = async || {
+        fleet.client().call(api::GetBalance { ledger: PAYMENTS, account: seller().address() }).await.ok()
+    };
+    assert_eq!(eventually("the ledger serves", read).await.value, 2 * FEE, "the space is not paid for");
 }
 
 async fn offer(fleet: &Fleet, charter: &OwnerCharter) -> Result<String, String> {

@@ -1,5 +1,6 @@
 //! The admin port: mutual TLS for the operator and the node's own party alone, then one line of JSON each way for each request.
 
+mod applied;
 mod client;
 mod export;
 mod reservation;
@@ -65,6 +66,13 @@ pub enum Request {
     Release(u64),
     /// Asks a ledger who its issuer is, and which of these creators it has revoked.
     Authority(Vec<sb_protocol::Address>),
+    /// Asks a ledger for the bundles that it has applied since some time.
+    AppliedSince {
+        /// By the ledger's own clock.
+        time_ms: u64,
+        /// The network's builder groups.
+        builders: Vec<Name>,
+    },
     /// Ends the process, for its supervisor to start it again.
     Exit,
     /// Replaces a lab node's fault switches.

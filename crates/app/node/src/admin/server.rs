@@ -80,6 +80,10 @@ impl<P: Hosted> AdminServer<P> {
                 let authority = self.remote.call(move |process, _| process.authority(&creators)).await;
                 return write_line(&mut stream, &authority.ok_or("it cannot tell now")).await;
             }
+            Request::AppliedSince { time_ms, builders } => {
+                let parts = self.remote.call(|process, _| process.applied_parts()).await;
+                return super::applied::serve(stream, parts, time_ms, builders).await;
+            }
             Request::Trap { point, strike } => return self.watch_trap(stream, &point, strike).await,
             Request::Export => {
                 stream.get_ref().get_ref().0.set_nodelay(true)?;

@@ -55,7 +55,7 @@ pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use milestones::Milestones;
 use overrides::Intent;
 pub use overrides::Override;
-pub use ownership::{LedgerDescription, Ownership};
+pub use ownership::{LaterBundles, LedgerDescription, Ownership};
 pub use recovery::{LostSingles, RecoveryRefused, Singles};
 use sb_protocol::{Genesis, Hash, Name, NodeId};
 use serde::{Deserialize, Serialize};

@@ -183,3 +183,16 @@ async fn a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up() {
     assert_refused(fleet.run(CHECK).await, "backup 1 has been restored, and 2 would bring back");
     assert_refused(fleet.run(&format!("{CHECK} --number 1")).await, "the source is intact");
 }
+
+/// Known issue 803.
+#[tokio::test]
+#[should_panic(expected = "it takes the abandoned network")]
+async fn a_network_that_is_abandoned_for_its_newest_backup_and_backs_up_again_is_not_restored_unasked() {
+    let fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    let _live = rehearse(&fleet).await;
+    fleet.pay(true).await;
+    fleet.run("backup safe").await.unwrap();
+
+    assert!(fleet.run(CHECK).await.unwrap_err().contains("--number"), "it takes the abandoned network");
+}

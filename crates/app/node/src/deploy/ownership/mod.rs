@@ -15,6 +15,7 @@
 
 mod changes;
 mod joining;
+mod later_bundles;
 mod recovery;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 pub use joining::LedgerDescription;
+pub use later_bundles::LaterBundles;
 use sb_protocol::{Name, NodeId};
 use serde::{Deserialize, Serialize};
 
