@@ -29,8 +29,9 @@ const OPERATOR: &str = "operator";
 const HOSTS: &str = "hosts";
 /// The one host of a network that `superbuilder up` has made.
 const LOCAL_HOST: &str = "host";
-/// What commands keep in the operator's folder: keys, opening files, the lists of overrides, and new nodes' settings.
-const OPERATOR_PARTS: [&str; 7] = ["groups", CHARTERS, "balances", "evm", "lost", "landed", INHERITED];
+/// What commands keep in the operator's folder: keys, opening files, the lists of overrides and evictions, and new nodes' settings.
+const OPERATOR_PARTS: [&str; 8] =
+    ["groups", CHARTERS, "balances", "evm", "lost", "landed", "split", INHERITED];
 
 /// The operator's folder, secrets included, and the configs in the hosts' folders beside it.
 #[derive(Clone, Serialize, Deserialize)]
