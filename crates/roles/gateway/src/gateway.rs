@@ -512,7 +512,7 @@ impl Process for Gateway {
 
     fn complete(&mut self, host: &mut dyn Host, done: Done) -> Result<(), Fatal> {
         match *done.downcast().expect("a gateway's own job") {
-            Finished::Written(result) => result.map(|()| self.notes.written())?,
+            Finished::Written(result) => self.notes.written(result)?,
             Finished::MarksWritten(result) => self.stored_marks.written(host, result),
             Finished::CopyRead(read) => self.notes.send_copy(host, *read?),
             Finished::PageRead(read) => {

@@ -182,6 +182,11 @@ impl Extent {
     }
 }
 
+/// Such a failure passes once there is room, and harms nothing that was durable.
+pub(super) fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 /// Durably, and in one step.
 pub(crate) fn replace_file(disk: &dyn Disk, file: &str, bytes: &[u8]) -> io::Result<()> {
     let draft = format!("{file}.draft");

@@ -1,4 +1,6 @@
 //! Keeps the tails, the notes and the fences on disk. One write is under way at a time, and takes all that has gathered.
+//!
+//! A write that finds the disk full is taken back. A later one writes the same bytes to the same place, with any more after them.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,7 +12,7 @@ use sb_group::{KeptTail, SignedMark};
 use sb_host::{Disk, Fatal, Host, Lane};
 use sb_protocol::{Name, NodeId};
 
-use super::format::{Extent, Inventory, Record, Summary};
+use super::format::{Extent, Inventory, Record, Summary, is_lack_of_room};
 use crate::{GatewayConfig, gateway::Finished};
 
 /// A segment is closed at this size. It is dropped whole, and is one page for a recovery.
@@ -49,6 +51,14 @@ impl Segment {
     }
 }
 
+/// What the write under way has taken.
+struct Write {
+    records: Vec<Record>,
+    dropped: Vec<Extent>,
+    /// The number of the segment that was open when it began.
+    open_number: u64,
+}
+
 pub(super) struct Journal {
     pub(super) disk: Arc<dyn Disk>,
     summary: Summary,
@@ -64,8 +74,15 @@ pub(super) struct Journal {
     bytes: u64,
     gathered: Vec<Record>,
     dropped: Vec<Extent>,
+    writing: Option<Write>,
     begun: WriteNumber,
     durable: WriteNumber,
+    /// The last write that had been begun at the last sweep.
+    swept: WriteNumber,
+    /// Whether the last write has found the disk full...
+    is_out_of_room: bool,
+    /// ...and the next is not due yet.
+    is_resting: bool,
 }
 
 impl Journal {
@@ -117,7 +134,11 @@ impl Journal {
             segments.push_back(segment);
         }
         // The last run may have died before its last write was durable, and this one will answer by it.
-        segments.back().iter().try_for_each(|it| it.extent.sync(&*disk))?;
+        match segments.back().iter().try_for_each(|it| it.extent.sync(&*disk)) {
+            // The tails are then fetched anew.
+            Err(error) if is_lack_of_room(&error) => last_stretches.clear(),
+            synced => synced?,
+        }
         if is_damaged {
             summary.complete_after.clear();
         }
@@ -136,8 +157,12 @@ impl Journal {
             segments,
             gathered: Vec::new(),
             dropped: Vec::new(),
+            writing: None,
             begun: 0,
             durable: 0,
+            swept: 0,
+            is_out_of_room: false,
+            is_resting: false,
         };
         Ok((journal, last_stretches.values().filter(is_own).filter_map(kept).collect()))
     }
@@ -162,6 +187,15 @@ impl Journal {
     /// Whether so much waits for the disk that no more is to be fetched.
     pub(super) fn is_behind(&self) -> bool {
         self.gathered_bytes() > MAX_GATHERED_BYTES
+    }
+
+    pub(super) fn is_out_of_room(&self) -> bool {
+        self.is_out_of_room
+    }
+
+    /// Lets a write that has found the disk full be repeated.
+    pub(super) fn try_again(&mut self) {
+        self.is_resting = false;
     }
 
     /// The write after which all that it has been given so far is durable.
@@ -212,7 +246,8 @@ impl Journal {
             .map(|it| it.extent.number)
     }
 
-    /// Forgets the archived marks of the next segments in turn, and drops each that has no other.
+    /// Forgets the archived marks of the next segments in turn, and drops each that has no other. The open one stays while
+    /// it is in use, since a write that begins another takes four fsyncs in place of one.
     pub(super) fn drop_archived(&mut self, is_archived: impl Fn(Name, &SignedMark) -> bool) {
         let first = self.place_of(self.sweep_from);
         self.sweep_from = self.segments.get(first + SWEPT_SEGMENTS).map_or(0, |it| it.extent.number);
@@ -222,9 +257,14 @@ impl Journal {
         // Damage stays as long as any later segment that was found with it, which would otherwise seem to follow no gap.
         let found = self.segments.iter().filter(|it| it.extent.number < self.first_own_number);
         let last_found = found.rev().find(|it| !it.marks.is_empty()).map(|it| it.extent.number);
+        let has_written = mem::replace(&mut self.swept, self.begun) < self.begun && !self.is_out_of_room;
+        // So does any that a write is appending to, which may have to be taken back.
+        let appended = self.writing.as_ref().filter(|it| !it.records.is_empty()).map(|it| it.open_number);
+        let in_use = appended.or(has_written.then_some(self.open_number));
         self.segments.retain(|segment| {
-            let is_needed =
-                !segment.marks.is_empty() || segment.is_damaged && Some(segment.extent.number) < last_found;
+            let is_needed = !segment.marks.is_empty()
+                || Some(segment.extent.number) == in_use
+                || segment.is_damaged && Some(segment.extent.number) < last_found;
             if !is_needed {
                 self.bytes -= segment.extent.bytes;
                 self.dropped.push(segment.extent);
@@ -236,7 +276,8 @@ impl Journal {
 
     /// Begins a write, if there is anything to write and the last one is over.
     pub(super) fn advance(&mut self, host: &mut dyn Host) {
-        if self.begun > self.durable || self.covering_write() == self.begun && self.dropped.is_empty() {
+        let has_work = self.covering_write() > self.begun || !self.dropped.is_empty();
+        if self.writing.is_some() || self.is_resting || !has_work {
             return;
         }
         self.begun += 1;
@@ -246,13 +287,19 @@ impl Journal {
             let sizes = self.segments.iter().map(|it| (it.extent.number, it.durable_bytes));
             self.summary.inventory = Some(Inventory { sizes: sizes.collect(), next: self.open_number });
         }
-        let appended = (!self.gathered.is_empty()).then(|| self.take_gathered());
+        let (records, open_number) = (mem::take(&mut self.gathered), self.open_number);
+        let appended = (!records.is_empty()).then(|| self.place(&records));
         let summary = mem::take(&mut self.has_new_summary).then(|| self.summary.clone());
         let (disk, dropped) = (self.disk.clone(), mem::take(&mut self.dropped));
-        // The summary goes first, since it may admit that a segment is missing.
+        self.writing = Some(Write { records, dropped: dropped.clone(), open_number });
+        // The summary goes first, since it may admit that a segment is missing. But if it finds no room, only dropping
+        // them may make any. A start before the next write then takes them for lost, and vouches for less than it could.
         let write = move || -> io::Result<()> {
-            summary.iter().try_for_each(|it| it.write(&*disk))?;
-            dropped.iter().try_for_each(|it| it.remove(&*disk))?;
+            let summarized = summary.iter().try_for_each(|it| it.write(&*disk));
+            if summarized.as_ref().err().is_none_or(is_lack_of_room) {
+                dropped.iter().try_for_each(|it| it.remove(&*disk))?;
+            }
+            summarized?;
             appended.iter().try_for_each(|(after, bytes)| after.append(&*disk, bytes))
         };
         host.spawn(Lane::Log, Box::new(move || Box::new(Finished::Written(write()))));
@@ -262,14 +309,14 @@ impl Journal {
         self.segments.back().is_some_and(|it| it.extent.number == self.open_number)
     }
 
-    /// Gives the records that have gathered a place. Returns what they are to follow, and their bytes.
-    fn take_gathered(&mut self) -> (Extent, Vec<u8>) {
+    /// Gives `records` a place. Returns what they are to follow, and their bytes.
+    fn place(&mut self, records: &[Record]) -> (Extent, Vec<u8>) {
         if !self.has_open_segment() {
             self.segments.push_back(Segment::new(Extent { number: self.open_number, bytes: 0 }));
         }
         let segment = self.segments.back_mut().expect("there is an open one");
-        let (after, bytes) = (segment.extent, segment.extent.encode(&self.gathered));
-        self.gathered.drain(..).for_each(|it| segment.add(&it));
+        let (after, bytes) = (segment.extent, segment.extent.encode(records));
+        records.iter().for_each(|it| segment.add(it));
         segment.extent.bytes += bytes.len() as u64;
         self.bytes += bytes.len() as u64;
         self.open_number +=
@@ -277,11 +324,35 @@ impl Journal {
         (after, bytes)
     }
 
-    /// Learns that the write that was under way is durable.
-    pub(super) fn written(&mut self) {
-        self.durable = self.begun;
-        if let Some(last) = self.segments.back_mut() {
-            last.durable_bytes = last.extent.bytes;
+    /// Takes the `result` of the write that was under way. Any failure but a lack of room is returned.
+    pub(super) fn written(&mut self, result: io::Result<()>) -> io::Result<()> {
+        let write = self.writing.take().expect("one was under way");
+        match result {
+            Ok(()) => {
+                (self.durable, self.is_out_of_room) = (self.begun, false);
+                self.segments.back_mut().into_iter().for_each(|last| last.durable_bytes = last.extent.bytes);
+            }
+            Err(error) if is_lack_of_room(&error) => {
+                if !self.is_out_of_room {
+                    tracing::warn!(%error, "until it has room, the gateway tells only what the archives have");
+                }
+                (self.is_out_of_room, self.is_resting) = (true, true);
+                self.take_back(write);
+            }
+            Err(error) => return Err(error),
         }
+        Ok(())
+    }
+
+    fn take_back(&mut self, Write { records, dropped, open_number }: Write) {
+        if !records.is_empty() {
+            self.bytes = self.durable_bytes();
+            let segment = self.segments.back_mut().expect("no sweep drops it during the write");
+            (segment.extent.bytes, self.open_number) = (segment.durable_bytes, open_number);
+            self.segments.pop_back_if(|it| it.durable_bytes == 0);
+        }
+        self.gathered.splice(..0, records);
+        self.dropped.extend(dropped);
+        self.has_new_summary = true;
     }
 }

@@ -6,7 +6,8 @@
 //!
 //! A *note* of what was told follows the tail. By the notes a recovery lists what no tail can bring back: the singles of
 //! a tail that is damaged, those from before format 10, and those of a ledger that has since gone on from old disks.
-//! Both are dropped once the archives have caught up. While they keep up, nothing is written.
+//! Both are dropped once the archives have caught up. While they keep up, nothing is written, and an answer that they
+//! have come to hold waits for the disk no longer. A gateway whose disk is full goes on telling such answers, and no others.
 
 mod collection;
 mod copying;
@@ -19,6 +20,7 @@ mod tail;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    io,
     sync::Arc,
 };
 
@@ -126,7 +128,8 @@ impl Notes {
 
     /// Whether the tail may come too late for a new single of `ledger`, or its room may end before that is final.
     pub(crate) fn takes_no_singles_of(&self, ledger: Name, now_ms: u64) -> bool {
-        self.journal.bytes() >= self.limits.for_singles_bytes && self.is_unprotected(ledger, now_ms)
+        let is_short = self.journal.is_out_of_room() || self.journal.bytes() >= self.limits.for_singles_bytes;
+        is_short && self.is_unprotected(ledger, now_ms)
             || self.tails.get(&ledger).is_some_and(|it| it.lag.is_too_long())
     }
 
@@ -141,7 +144,8 @@ impl Notes {
     }
 
     fn is_full(&self) -> bool {
-        self.journal.bytes() + self.journal.gathered_bytes() >= self.limits.for_tails_bytes
+        self.journal.is_out_of_room()
+            || self.journal.bytes() + self.journal.gathered_bytes() >= self.limits.for_tails_bytes
     }
 
     /// Takes a `message` of a group before anything else does. Says whether it is to be heard, which one from
@@ -210,7 +214,7 @@ impl Notes {
         else {
             return Some(event);
         };
-        let write = self.note_if_covered(group, &event);
+        let write = self.write_awaited_by(group, &event, None);
         if write.is_some_and(|it| self.journal.is_durable(it)) && !self.held.contains_key(&group) {
             return Some(event);
         }
@@ -218,13 +222,24 @@ impl Notes {
         None
     }
 
-    /// Returns the write after which `event` may be told, unless it must first wait for the tail.
-    fn note_if_covered(&mut self, ledger: Name, event: &CallEvent<Purpose>) -> Option<WriteNumber> {
+    /// Returns the write after which `event` may be told, unless it must first wait for the tail. It makes the
+    /// event's note, if that is needed and is not `noted` yet.
+    fn write_awaited_by(
+        &mut self,
+        ledger: Name,
+        event: &CallEvent<Purpose>,
+        noted: Option<WriteNumber>,
+    ) -> Option<WriteNumber> {
         let Some(mark) = unprotected_mark(event).filter(|_| !Bug::PassWithoutNote.is_planted()) else {
             return Some(0);
         };
-        let may_be_told = !self.is_fenced(ledger, &mark) && self.covers(ledger, &mark);
-        may_be_told.then(|| self.note(ledger, &Note { mark, singles: singles::told_by(event) }))
+        if self.is_archived(ledger, &mark) && !self.is_fenced(ledger, &mark) {
+            return Some(0);
+        }
+        noted.or_else(|| {
+            let may_be_told = !self.is_fenced(ledger, &mark) && self.covers(ledger, &mark);
+            may_be_told.then(|| self.note(ledger, &Note { mark, singles: singles::told_by(event) }))
+        })
     }
 
     /// Whether a recovery can rebuild the log of `ledger` up to `mark`, once the journal is durable.
@@ -274,8 +289,8 @@ impl Notes {
     pub(crate) fn release(&mut self, host: &dyn Host) -> Vec<Released> {
         let (mut all_held, mut released) = (std::mem::take(&mut self.held), Vec::new());
         all_held.retain(|&group, held| {
-            for waiting in held.iter_mut().filter(|it| it.write.is_none()) {
-                waiting.write = self.note_if_covered(group, &waiting.event);
+            for waiting in held.iter_mut() {
+                waiting.write = self.write_awaited_by(group, &waiting.event, waiting.write);
             }
             let is_durable = |it: &Held| it.write.is_some_and(|write| self.journal.is_durable(write));
             let is_due = |it: &mut Held| is_durable(it) || host.uptime_ms() >= it.since_ms + MAX_HELD_MS;
@@ -295,9 +310,9 @@ impl Notes {
         released
     }
 
-    /// Learns that a write is durable.
-    pub(crate) fn written(&mut self) {
-        self.journal.written();
+    /// Takes the `result` of a write. Any failure but a lack of room is returned.
+    pub(crate) fn written(&mut self, result: io::Result<()>) -> io::Result<()> {
+        self.journal.written(result)
     }
 
     /// Begins the writes, reads and questions that are due. Returns when to be called again.
@@ -308,6 +323,7 @@ impl Notes {
                 let is_checked = || witness.all(ledger).all(|it| it.lead() != noted.lead());
                 self.archived.get(&ledger).is_some_and(|it| it.covers(noted, is_checked))
             });
+            self.journal.try_again();
             self.limits = Limits::new(host.room(), self.journal.durable_bytes());
         }
         self.journal.advance(host);

@@ -108,7 +108,8 @@ fn an_unprotected_answer_waits_for_its_note_and_no_outcome_overtakes_it() {
     let sending = stage.send([payment(1)], Some(5));
     let asked = stage.asked(MONEY);
     stage.judge(&asked, &Ok(PENDING));
-    stage.stamp(MONEY).mark = Some(archived(30));
+    // This mark needs no note, and does not cover the answer's.
+    stage.stamp(MONEY).mark = Some(archived(19));
     stage.notify(MONEY, vec![(id, APPLIED)]);
     stage.pass(300);
     assert!(stage.answer(&sending).is_none() && stage.told().is_empty());
@@ -116,6 +117,75 @@ fn an_unprotected_answer_waits_for_its_note_and_no_outcome_overtakes_it() {
     stage.is_disk_hung = false;
     stage.pass(100);
     assert_eq!((stage.items(&sending), stage.told()), (vec![Ok(id)], vec![(feed, id, APPLIED)]));
+}
+
+#[test]
+fn an_answer_that_waits_for_its_note_is_told_once_the_archives_have_it() {
+    let mut stage = without_archives();
+    stage.is_disk_hung = true;
+    let sending = stage.send([payment(1)], None);
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    stage.pass(600);
+    assert!(stage.answer(&sending).is_none());
+
+    stage.stamp(MONEY).mark = Some(archived(20));
+    stage.pass(600);
+    assert_eq!(stage.items(&sending), [Ok(id_of(&payment(1)))]);
+    assert!(!stage.status().is_disk_stuck);
+}
+
+/// A new segment costs three more fsyncs.
+#[test]
+fn notes_go_on_in_one_segment_while_the_archives_follow_closely() {
+    let (mut stage, mut files) = (without_archives(), std::collections::BTreeSet::new());
+    for index in 20..30 {
+        stage.stamp(MONEY).mark = Some(unprotected(index));
+        save(&mut stage, index);
+        files.extend(segments(&stage).into_iter().map(|(file, _)| file));
+        stage.stamp(MONEY).mark = Some(archived(index));
+        stage.pass(300);
+    }
+    assert_eq!(files.len(), 1, "{files:?}");
+}
+
+#[test]
+fn a_gateway_whose_disk_fills_at_any_step_refuses_singles_until_it_has_room_and_loses_no_note() {
+    for (changes, restarts) in (0..8).flat_map(|changes| [(changes, false), (changes, true)]) {
+        let mut stage = without_archives();
+        save(&mut stage, 1);
+        stage.restart();
+        stage.disk.fail_after(changes);
+        stage.stamp(MONEY).mark = Some(unprotected(21));
+        stage.notify(MONEY, vec![(id_of(&payment(1)), APPLIED)]);
+        stage.disk.fail_after(0);
+        if restarts {
+            stage.restart();
+        }
+        announce(&mut stage, 21);
+        assert_turns_away(&mut stage);
+
+        stage.disk.stop_failing();
+        stage.pass(1000);
+        stage.stamp(MONEY).mark = Some(unprotected(23));
+        save(&mut stage, 2);
+        stage.restart();
+        let (singles, complete_after) = collect(&mut stage);
+        let saved = Vec::from_iter(singles.into_iter().filter_map(|it| it.body));
+        assert_eq!(saved, [payment(1), payment(2)], "after {changes} changes");
+        assert!(restarts || complete_after == Some(archived(10)), "after {changes} changes");
+    }
+}
+
+#[test]
+fn a_gateway_starts_on_a_full_disk_and_tells_what_is_archived() {
+    let mut stage = without_archives();
+    save(&mut stage, 1);
+    stage.disk.fail_after(0);
+    stage.stamp(MONEY).mark = Some(archived(20));
+    stage.restart();
+    stage.pass(1000);
+    save(&mut stage, 2);
 }
 
 #[test]
