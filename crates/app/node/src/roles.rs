@@ -190,6 +190,10 @@ impl<L: Governed> Hosted for Server<L> {
         Some(self.newest())
     }
 
+    fn take_missed_revision(&mut self, host: &dyn Host) -> Option<Configuration> {
+        self.take_missed_revision(host)
+    }
+
     fn committed(&self) -> Option<&Arc<Configuration>> {
         self.committed()
     }

@@ -516,8 +516,13 @@ impl Story {
 
     /// Sets the time between rounds in a new revision, or with 0 turns them off.
     pub fn set_round_ms(&mut self, round_ms: u64) {
+        self.set_round_ms_without(&[], round_ms);
+    }
+
+    /// The same, but the operator cannot reach the nodes `missed`.
+    pub fn set_round_ms_without(&mut self, missed: &[NodeId], round_ms: u64) {
         self.world.round_ms = round_ms;
-        self.revise(|_| {});
+        self.revise_without(missed, |_| {});
     }
 
     /// Whether bundles are decided in rounds, by the operator's newest revision.

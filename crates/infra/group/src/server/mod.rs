@@ -345,7 +345,7 @@ impl<L: Leader> Process for Server<L> {
         match channel {
             Channel::Replication => {
                 self.replica.receive(host, from, message);
-                self.hear_archives_file();
+                self.hear_archives_file(host);
             }
             Channel::Service => match Message::decode(&message, from) {
                 Ok(message) => self.serve(host, from, message),

@@ -20,7 +20,7 @@ impl BuilderState {
             }
             None => change.round_ms > 0 && round.bases.values().all(|base| base.slot == round.slot),
         };
-        if !fits || !self.may_open_round() || !self.has_free(&round) {
+        if !fits || !self.may_open_round() || !self.is_sound(&round) {
             return;
         }
         let mut link =

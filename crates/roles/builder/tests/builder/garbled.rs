@@ -386,3 +386,19 @@ fn a_network_without_rounds_logs_none() {
     replica.log(BuilderCommand::Round(opening(7, 1)));
     assert!(replica.machine.core.unended().is_none());
 }
+
+#[test]
+fn an_opening_that_lacks_the_base_of_one_of_its_ledgers_changes_nothing() {
+    for round_ms in [0, 40] {
+        let command = if round_ms == 0 { BuilderCommand::Open } else { BuilderCommand::Round };
+        let mut replica = Replica::with_bundle(network(), Rulebook::standard(), round_ms);
+        let mut faulty = opening(0, 1);
+        let base = faulty.bases.remove(&B).unwrap();
+        faulty.bases.insert(LEDGERS[2], base);
+        replica.log(command(faulty));
+        assert!(replica.machine.core.may_open() && replica.machine.core.last_number() == 0);
+
+        replica.log(command(opening(0, 1)));
+        assert!(replica.machine.core.is_linked(&replica.id));
+    }
+}

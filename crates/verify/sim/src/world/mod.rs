@@ -291,6 +291,7 @@ impl World {
 
     fn advance(&mut self, place: usize) {
         let advance = |role: &mut Role, host: &mut dyn Host| {
+            role.take_missed_revision(host);
             role.process().advance(host).inspect(|_| _ = role.process().work_ahead())
         };
         let Some(uptime_ms) = self.turn(place, advance) else { return };

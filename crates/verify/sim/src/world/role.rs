@@ -101,6 +101,16 @@ impl Role {
         }
     }
 
+    /// Has a replica take a revision that it has fetched. A real ledger's seal check refuses one with an announcement.
+    pub(super) fn take_missed_revision(&mut self, host: &dyn Host) {
+        let missed = match self {
+            Self::Ledger(ledger) => ledger.take_missed_revision(host).filter(|it| !it.has_announcement),
+            Self::Builder(builder) => builder.take_missed_revision(host),
+            Self::Gateway(_) | Self::Archive(_) => None,
+        };
+        missed.into_iter().for_each(|file| self.configure(file));
+    }
+
     /// The newest revision that a replica or an archive knows, from its file or from others.
     pub(super) fn newest(&self) -> Option<&Configuration> {
         match self {

@@ -54,8 +54,8 @@ pub(crate) struct LedgerCopy {
     state: Scratch,
     contact: Contact,
     base: Option<Base>,
-    /// The values of its first answer, which have none of this link's holds.
-    first: Option<Reading>,
+    /// The values of all its answers, in the order of the keys in `state`. They have none of this round's holds.
+    shown: Reading,
     /// The cells that parts have read which did not go as planned.
     pub(crate) cells_to_guess: Vec<(Key, Bytes)>,
 }
@@ -70,7 +70,7 @@ impl LedgerCopy {
             state: Scratch::default(),
             contact: Contact::Idle,
             base: None,
-            first: None,
+            shown: Reading::new(&[], Vec::new()),
             cells_to_guess: Vec::new(),
         }
     }
@@ -122,7 +122,8 @@ impl LedgerCopy {
         let is_good = match response {
             Response::Base { base, views, checksums } if !self.gives_verdicts && fits(base, views.len()) => {
                 self.base = Some(base);
-                self.first.get_or_insert_with(|| Reading { views: views.clone(), checksums });
+                self.shown.views.extend_from_slice(&views);
+                self.shown.checksums = [&self.shown.checksums[..], &checksums].concat().into();
                 self.state.take_in(views)
             }
             Response::Checked { base, verdicts } if self.gives_verdicts && fits(base, verdicts.len()) => {
@@ -205,13 +206,13 @@ impl LedgerCopy {
         }
     }
 
-    /// How a part of the first read fails on what the ledger has shown, if the link's credits cannot save it either.
+    /// How a part that it [knows](Self::knows) fails on what the ledger has shown, if the link's credits cannot save it either.
     pub(crate) fn failure_alone(&self, bundle: &Bundle, part: Part) -> Option<Failure> {
         let Part::Run(keys) = part else { return None };
         if self.run_chained(bundle, part).is_some() {
             return None;
         }
-        let shown = self.state.share_of(self.first.as_ref().expect("it has answered"), keys);
+        let shown = self.state.share_of(&self.shown, keys);
         shown.failure(&*self.rules, bundle, self.ledger).filter(|it| it.reason != Reason::Held)
     }
 
@@ -223,7 +224,7 @@ impl LedgerCopy {
         mut waiting: Vec<&'a CheckedBundle>,
     ) -> Vec<&'a CheckedBundle> {
         let (rules, ledger) = (&*self.rules, self.ledger);
-        let Some(first) = &self.first else {
+        if self.gives_verdicts || self.base.is_none() {
             // A verdict does not say what a part depends on, so those that call one contract are taken for rivals.
             let mut has_any_landed = HashMap::<_, bool>::new();
             linked.iter().for_each(|&(it, has_landed)| {
@@ -231,17 +232,14 @@ impl LedgerCopy {
             });
             waiting.retain(|it| has_any_landed.get(&first_contract(&it.bundle)) == Some(&false));
             return waiting;
-        };
+        }
         let mut footprint = Footprint::default();
         let landed = Vec::from_iter(
             linked.iter().filter(|it| it.1).map(|&(it, _)| (it, footprint.add(rules, it, ledger))),
         );
         let waiting =
             Vec::from_iter(waiting.into_iter().map(|it| (it, footprint.add(rules, &it.bundle, ledger))));
-        // Those that wait are old, and so of the first read. A later read's keys are none of theirs.
-        let views = self.state.views().enumerate();
-        let base: HashMap<_, _> =
-            views.map(|(at, (key, view))| (key, first.views.get(at).unwrap_or(view))).collect();
+        let base: HashMap<_, _> = self.state.views().map(|(key, _)| key).zip(&self.shown.views).collect();
         let views = footprint.keys().iter().map(|key| base.get(key).copied().cloned()).collect::<Option<_>>();
         let Some(mut state) = views.and_then(|views| footprint.fill(views)) else { return Vec::new() };
         for (bundle, keys) in landed {
@@ -253,5 +251,33 @@ impl LedgerCopy {
         }
         let is_held = |bundle, keys| matches!(state.run(rules, bundle, ledger, keys), Verdict::Depends(_));
         waiting.into_iter().filter_map(|(it, keys)| (!is_held(&it.bundle, keys)).then_some(it)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_execution::{Range, View, kinds::Money};
+    use sb_protocol::{Address, BundleId, Salt, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_part_of_a_second_read_is_judged_on_the_values_of_that_read() {
+        let ledger = Name::new("payments-0");
+        let mut copy = LedgerCopy::new(ledger, Arc::new(Money::Points));
+        let order = CheckOrder::default();
+        let reasons = [(1, 10), (3, 0)].map(|(payer, balance)| {
+            let steps = vec![Step::transfer(ledger, Address([payer; 20]), Address([payer + 1; 20]), 5)];
+            let bundle = Bundle { network: Name::new("test"), steps, expires_at: 1, salt: Salt::default() };
+            let bundle = Arc::new(CheckedBundle::new(BundleId::default(), bundle, Default::default()));
+            let part = copy.add(payer.into(), &bundle, None);
+            let asking = Asking { slot: 0, close_ms: 0, unconfirmed: true, linked: 0, order: &order };
+            let Some(Request::Read { keys, .. }) = copy.ask(asking) else { panic!("it has new keys") };
+            let views = vec![View::Counter(Range { low: balance, high: balance }); keys.len()];
+            let Reading { views, checksums } = Reading::new(&keys, views);
+            assert!(copy.hear(0, Response::Base { base: Base::default(), views, checksums }));
+            copy.failure_alone(&bundle.bundle, part).map(|it| it.reason)
+        });
+        assert_eq!(reasons, [None, Some(Reason::InsufficientFunds)]);
     }
 }

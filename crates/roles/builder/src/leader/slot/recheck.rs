@@ -11,26 +11,42 @@ use super::verdicts::believed;
 use crate::{FailedPart, leader::Context};
 
 /// When to look at a ledger, and so what to fail a bundle for.
+///
+/// Only a ledger knows whether its block has singles that a look leaves out. So a look either goes *ahead*, and spares the
+/// bundles that a saved or early single may help, or has its own reason why none can.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Moment {
-    /// Once the link is settled, for those that then surely fail. So the losers of the last seats hear
-    /// in the same slot as the winners.
-    Settled,
-    /// While the link is open, and also for those that depend on an open part. They fail as `held`.
-    Open,
     /// At once, for those that surely fail on a base. This answer waits for a second replica to find the same.
     Now,
+    /// The same for those that have waited for a cut. The singles from before them have run, so it need not look ahead.
+    AfterCut,
+    /// Once a round is settled, for those that then surely fail. So the losers of the last seats hear with the winners.
+    Settled,
+    /// The same once a whole link is sealed, and the ledger waits for the settling. It cannot look ahead, so none fails if
+    /// the ledger says that it has early singles.
+    Sealed,
+    /// While the link is open, and also for those that depend on an open part. They fail as `held`.
+    Open,
     /// As [`Self::Settled`], for a backlog that no round has read for. The ledger may just be back, with a block from before
     /// a cart's end, so none fails as `seat_taken`.
     Screening,
 }
 
 impl Moment {
+    fn looks_ahead(self) -> bool {
+        !matches!(self, Self::AfterCut | Self::Sealed)
+    }
+
+    /// Whether its bundles have just failed in a round's simulation.
+    pub(crate) fn follows_simulation(self) -> bool {
+        matches!(self, Self::Now | Self::AfterCut)
+    }
+
     /// What a bundle is to fail as, given this `verdict` on its part on `ledger`.
     fn failure(self, verdict: Verdict, ledger: Name) -> Option<Failure> {
         match verdict {
             // It had time for the part when it was first asked, and may have again.
-            Verdict::No(Failure { reason: Reason::TooBusy, .. }) if self != Self::Now => None,
+            Verdict::No(Failure { reason: Reason::TooBusy, .. }) if !self.follows_simulation() => None,
             Verdict::No(Failure { reason: Reason::SeatTaken, .. }) if self == Self::Screening => None,
             Verdict::No(failure) => Some(failure),
             Verdict::Depends(step) if self == Self::Open => Some(Failure::at(step, ledger, Reason::Held)),
@@ -42,7 +58,6 @@ impl Moment {
 /// Bundles that did not get into a link because of one ledger, to be judged by a state that really was.
 pub(crate) struct Recheck {
     pub(crate) moment: Moment,
-    looks_ahead: bool,
     rules: Arc<dyn Rules>,
     ids: Vec<BundleId>,
     /// The keys of their parts, unless the ledger gives verdicts.
@@ -60,17 +75,12 @@ impl Recheck {
             keys.extend(pending.filter(|_| has_keys).map(|it| footprint.add(&*rules, &it.bundle, ledger)));
             pending.is_some()
         });
-        (!ids.is_empty()).then_some(Self { moment, looks_ahead: false, rules, ids, footprint, keys })
-    }
-
-    /// The same, but it spares the bundles that a saved single may help. The ledger answers at once.
-    pub(crate) fn looking_ahead(self) -> Self {
-        Self { looks_ahead: true, ..self }
+        (!ids.is_empty()).then_some(Self { moment, rules, ids, footprint, keys })
     }
 
     pub(crate) fn request(&self) -> Request {
-        let patient = matches!(self.moment, Moment::Settled | Moment::Screening);
-        match (self.rules.gives_verdicts(), self.looks_ahead) {
+        let patient = self.moment == Moment::Sealed;
+        match (self.rules.gives_verdicts(), self.moment.looks_ahead()) {
             (true, true) => Request::JudgeAhead { ids: self.ids.clone() },
             (true, false) => Request::Judge { ids: self.ids.clone(), patient },
             (false, true) => Request::LookAhead { keys: self.footprint.keys().to_vec() },
@@ -80,7 +90,8 @@ impl Recheck {
 
     /// Sorts the bundles by what `ledger` has shown or said. If that is of no use, none is in any list.
     pub(crate) fn judge(self, cx: &mut Context, ledger: Name, response: Response) -> Judged {
-        let judged = match (response, self.rules.gives_verdicts(), self.looks_ahead) {
+        let judged = match (response, self.rules.gives_verdicts(), self.moment.looks_ahead()) {
+            (Response::Seen { as_of, .. }, ..) if as_of.with_singles && self.moment == Moment::Sealed => None,
             (Response::Seen { views, checksums, .. }, false, false) => {
                 self.by_views(cx, ledger, Reading { views, checksums }, Vec::new())
             }
@@ -118,11 +129,12 @@ impl Recheck {
             let Some(CheckedBundle { bundle, .. }) = cx.core().pending(&id) else { continue };
             let failure_on =
                 |state: &Scratch| moment.failure(state.run(&*rules, bundle, ledger, keys), ledger);
+            let is_sure = |failure: Failure| failure.reason != Reason::Held;
+            let may_be_helped =
+                || with_singles.as_ref().is_some_and(|it| !failure_on(it).is_some_and(is_sure));
             match failure_on(&state) {
                 None => judged.others.push(id),
-                Some(_) if with_singles.as_ref().is_some_and(|it| failure_on(it).is_none()) => {
-                    judged.helped.push(id)
-                }
+                Some(failure) if is_sure(failure) && may_be_helped() => judged.helped.push(id),
                 Some(failure) => judged.failed.push(FailedPart {
                     id,
                     ledger,
@@ -146,7 +158,11 @@ impl Recheck {
             let Some(CheckedBundle { bundle, .. }) = cx.core().pending(&id) else { continue };
             match believed(verdict, bundle, ledger).and_then(|it| self.moment.failure(it, ledger)) {
                 None => judged.others.push(id),
-                Some(_) if may_be_helped.get(place) == Some(&true) => judged.helped.push(id),
+                Some(failure)
+                    if failure.reason != Reason::Held && may_be_helped.get(place) == Some(&true) =>
+                {
+                    judged.helped.push(id)
+                }
                 Some(failure) => judged.failed.push(FailedPart::by_verdict(id, ledger, failure)),
             }
         }

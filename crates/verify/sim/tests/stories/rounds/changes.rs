@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use sb_protocol::Status;
+use sb_group::{Message, Response};
+use sb_protocol::{Status, Step};
 use sb_sim::Story;
 
-use super::{PROMPT_MS, ROUND_MS, Scene};
-use crate::{CASH, FEES, SHOP, chance::tell_each};
+use super::{BALANCE, PROMPT_MS, ROUND_MS, Scene};
+use crate::{BUILDER, CASH, FEES, SHOP, TICKETS, chance::tell_each};
 
 /// Sends a bundle every 70 ms, and waits for none.
 fn keep_busy(scene: &mut Scene, duration_ms: u64) {
@@ -30,6 +31,74 @@ fn rounds_are_turned_off_and_on_at_any_moment_of_a_busy_slot() {
         scene.sent.clone().into_iter().for_each(|id| _ = scene.applied_within(id, PROMPT_MS));
         let slots = (first + 1..scene.sealed_height(CASH)).map(|it| scene.block(CASH, it).seal.header.slot);
         assert!(Vec::from_iter(slots).windows(2).all(|pair| pair[1] == pair[0] + 1), "no slot is missed");
+        scene.audit();
+    });
+}
+
+/// The ledger's block has an early single, which a plain look leaves out. The ledger may hear of the change later.
+#[test]
+fn turning_rounds_off_fails_no_checkout_that_waits_for_a_cut() {
+    tell_each([(30, false), (80, false), (80, true), (600, true)], |(delay_ms, is_ledger_behind)| {
+        let mut scene = Scene::new(0);
+        scene.story.wait_until_slot_age(10);
+        let [buyer, friend] = [1, 2].map(|user| Story::user(user).address());
+        let top_up = scene.post(2, vec![Step::transfer(CASH, friend, buyer, 50)]);
+        scene.applied_within(top_up, PROMPT_MS);
+        let steps =
+            vec![Step::transfer(CASH, buyer, SHOP, BALANCE + 50), Step::transfer(FEES, buyer, SHOP, 1)];
+        let checkout = scene.post(1, steps);
+        scene.story.wait_ms(delay_ms);
+        let behind = if is_ledger_behind { scene.story.members(CASH) } else { Vec::new() };
+        scene.story.set_round_ms_without(&behind, 0);
+        scene.applied_within(checkout, if is_ledger_behind { 4000 } else { 1200 });
+        scene.audit();
+    });
+}
+
+/// Slow disks make a slot's first round read a second time, and one ledger still owes an answer then.
+#[test]
+fn rounds_are_turned_off_during_a_slow_read_while_a_ledger_is_late() {
+    tell_each([0, 100, 950], |age_ms| {
+        let mut scene = Scene::new(age_ms);
+        for (group, extra_ms) in [(BUILDER, 70), (CASH, 250), (FEES, 250)] {
+            scene.story.members(group).into_iter().for_each(|id| scene.story.slow_disk(id, extra_ms));
+        }
+        keep_busy(&mut scene, 3000);
+        scene.story.wait_ms(1000);
+        scene.story.wait_until_slot_age(100);
+        scene.story.lose(|_, from, _, message| {
+            let Some(Message::Answer { response, .. }) = message else { return false };
+            from.group == TICKETS && matches!(response, Response::Base { .. } | Response::Missed)
+        });
+        scene.buy(1);
+        scene.story.wait_ms(1000);
+        scene.lands_within(3000);
+        scene.story.wait_until_slot_age(940);
+        scene.pay(2, 1, &[CASH, FEES]);
+        scene.story.wait_until_slot_age(age_ms);
+        scene.story.set_round_ms(0);
+        keep_busy(&mut scene, 1000);
+        scene.story.heal();
+        scene.story.nodes().into_iter().for_each(|id| scene.story.slow_disk(id, 0));
+        scene.sent.clone().into_iter().for_each(|id| _ = scene.applied_within(id, 10_000));
+        scene.audit();
+    });
+}
+
+#[test]
+fn a_group_that_was_down_while_rounds_were_turned_off_or_on_learns_it_from_its_archives() {
+    tell_each([CASH, BUILDER], |group| {
+        let mut scene = Scene::new(0);
+        for round_ms in [0, ROUND_MS] {
+            let members = scene.story.members(group);
+            members.iter().for_each(|&id| scene.story.kill(id));
+            scene.story.set_round_ms(round_ms);
+            scene.story.wait_ms(2000);
+            members.iter().for_each(|&id| scene.story.boot(id));
+            scene.story.wait_ms(5000);
+            scene.lands_within(if round_ms == 0 { 1200 } else { PROMPT_MS });
+            assert!(scene.story.has_committed(group));
+        }
         scene.audit();
     });
 }

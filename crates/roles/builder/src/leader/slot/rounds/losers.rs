@@ -53,18 +53,15 @@ impl Losers {
         self.helped.get(id).filter(|(helper, _)| *helper == ledger).map(|&(_, last_cut)| last_cut < height)
     }
 
-    /// Has those of these bundles fail that surely fail on `ledger` at this `moment`. One that `looks_ahead` spares
-    /// those that a saved single may help.
+    /// Has those of these bundles fail that surely fail on `ledger` at this `moment`.
     pub(super) fn judge(
         &mut self,
         World { cx, ledgers, .. }: &mut World,
         ledger: Name,
         ids: Vec<BundleId>,
         moment: Moment,
-        looks_ahead: bool,
     ) {
         if let Some(recheck) = Recheck::new(cx, ledger, ids, moment) {
-            let recheck = if looks_ahead { recheck.looking_ahead() } else { recheck };
             let call = ledgers.call(cx.host, ledger, recheck.request(), Asked::Loser(recheck));
             self.calls.add(cx, ledgers, call);
         }
@@ -92,7 +89,7 @@ impl Slot {
         let delayed = delayed.chain(line.unstaged(world.cx)).take_while(|_| !short.is_empty());
         let credits: HashSet<_> = delayed.flat_map(|it| credited(&it.bundle)).collect();
         self.deferrals.grant(round.slot, &short, |it| credits.contains(it) || line.awaits_credit(it));
-        // Other rounds go on while a second group is only announced, and may read twice.
+        // A second group that is only announced has no links, and other rounds go on meanwhile.
         if round.whole.is_some() && world.cx.network.builders.len() > 1 {
             simulation.give_up_on_spent_credits(draft);
         }
@@ -114,9 +111,7 @@ impl Slot {
                 _ if world.cx.core().turn(id).is_none() => {}
                 Stop::Fails(lane) if !self.deferrals.has(id) => {
                     let (ledger, base) = (lane.copy.ledger, lane.copy.base().expect("it has answered"));
-                    let has_had_its_cut = round
-                        .whole
-                        .map_or_else(|| losers.has_had_its_cut(id, ledger, base.height), |_| Some(true));
+                    let has_had_its_cut = losers.has_had_its_cut(id, ledger, base.height);
                     // While it waits for the cut, other bundles may bring what it lacks, or take what the singles bring.
                     helped_weight += if has_had_its_cut == Some(false) { bundle.weight() } else { 0 };
                     if has_had_its_cut != Some(false) || helped_weight <= MAX_RETRIED_WEIGHT {
@@ -146,7 +141,7 @@ impl Slot {
         *is_contended = retried_weight * CONTENDED_PART > draft.weight;
         // Only a ledger's leader has read the round's state, so none fails on that alone.
         for ((ledger, has_had_its_cut), ids) in failing {
-            losers.judge(world, ledger, ids, Moment::Now, !has_had_its_cut);
+            losers.judge(world, ledger, ids, if has_had_its_cut { Moment::AfterCut } else { Moment::Now });
         }
         losers.blocked.values_mut().for_each(|ids| ids.retain(|id| !self.deferrals.has(id)));
 
@@ -164,7 +159,7 @@ impl Slot {
         if matches!(rounds.stage, Stage::Between)
             && let Some(ids) = rounds.losers.blocked.remove(&ledger)
         {
-            rounds.losers.judge(world, ledger, ids, Moment::Settled, true);
+            rounds.losers.judge(world, ledger, ids, Moment::Settled);
         }
     }
 
@@ -176,7 +171,7 @@ impl Slot {
         recheck: Recheck,
         response: Response,
     ) {
-        let are_parked = recheck.moment == Moment::Now;
+        let are_parked = recheck.moment.follows_simulation();
         let Judged { failed, helped, others, height } = recheck.judge(world.cx, ledger, response);
         self.failures.fail(world.cx, world.ledgers, failed);
         let rounds = &mut self.rounds;

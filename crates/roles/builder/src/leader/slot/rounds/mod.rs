@@ -9,10 +9,11 @@
 //! The next round is drafted while this one is voted on. A round that links nothing skips `Logging` and `Voting`.
 //! Once a slot has no time for another round, its link is ended. A new leader carries on from the log.
 //!
-//! A network without rounds has one in each slot, which is its [`whole`] link.
+//! A network without rounds has one in each slot, which is its [`whole`] link. The [`mode`] changes only between links.
 
 mod line;
 mod losers;
+mod mode;
 mod patience;
 mod reading;
 mod stragglers;
@@ -28,6 +29,7 @@ use sb_protocol::{BundleId, Name, Reason, Status, sabotage::Bug};
 use self::{
     line::{Line, Until},
     losers::Losers,
+    mode::Mode,
     patience::Patience,
     stragglers::Stragglers,
     voting::Voting,
@@ -114,8 +116,7 @@ impl Share {
 #[derive(Default)]
 pub(crate) struct Rounds {
     stage: Stage,
-    /// Whether the next round is to be its slot's whole link.
-    is_whole: bool,
+    mode: Mode,
     whole: Whole,
     /// The last round, while the votes that commit all of it are on their way through the log. The next round's entry
     /// comes after theirs, so it need not wait for them.
@@ -153,11 +154,13 @@ pub(crate) struct Rounds {
 impl Rounds {
     /// Carries on with the link that the log has left, if any.
     pub(super) fn new(cx: &mut Context, ledgers: &mut Ledgers) -> Self {
-        let (mut rounds, open) = (Self { slot: cx.slot(), ..Self::default() }, cx.core().undecided());
+        let (mode, whole) = (Mode::found(cx), Whole::after(cx.core().last_slot()));
+        let mut rounds = Self { mode, whole, slot: cx.slot(), ..Self::default() };
+        let open = cx.core().undecided();
         if let Some(open) = open {
-            let whole = (!open.is_round()).then(|| Deadlines::of_found_link(cx));
+            let whole = rounds.is_whole().then(|| Deadlines::of_found_link(cx));
             let round = Round { slot: open.slot, begun_ms: cx.host.uptime_ms(), whole, ..Round::default() };
-            rounds.stage = Stage::Voting(round, Voting::new(cx, open.number, None));
+            rounds.enter(Stage::Voting(round, Voting::new(cx, open.number, None)));
         }
         let Some(link) = cx.core().unended() else { return rounds };
         let decisions = link.ledgers().flat_map(|(ledger, _)| {
@@ -167,6 +170,14 @@ impl Rounds {
             rounds.send_decision(cx, ledgers, decision);
         }
         rounds
+    }
+
+    /// The only way into a stage. One that takes no answers awaits none, so an answer reaches only the stage that has asked.
+    fn enter(&mut self, stage: Stage) {
+        if matches!(stage, Stage::Between | Stage::Logging(_)) {
+            self.patience.stop_waiting();
+        }
+        self.stage = stage;
     }
 
     /// The number of its round that is open in the log.
@@ -179,7 +190,7 @@ impl Rounds {
 
     /// When the next round is likely to begin.
     pub(crate) fn need(&self, cx: &Context) -> Need {
-        if self.is_whole {
+        if self.is_whole() {
             let is_now = self.whole.is_due(cx) || self.whole.awaits_staging();
             return Need::Link { in_ms: if is_now { 0 } else { cx.until_next_slot_ms() } };
         }
@@ -214,7 +225,7 @@ impl Rounds {
         // Those that fail as held may be most of what has been drafted since their link was decided.
         let was_held =
             |(_, status): &(_, Status)| matches!(status, Status::Failed(it) if it.reason == Reason::Held);
-        if self.is_whole && outcomes.iter().any(was_held) {
+        if self.is_whole() && outcomes.iter().any(was_held) {
             self.review_at_ms = 0;
         }
     }
@@ -226,7 +237,7 @@ impl Rounds {
 
     /// Whether `ledger` may be in the next round.
     fn is_up(&self, liveness: &Liveness, cx: &Context, ledgers: &Ledgers, ledger: Name) -> bool {
-        let is_there = if self.is_whole {
+        let is_there = if self.is_whole() {
             liveness.expects(cx, ledgers, ledger)
         } else {
             ledgers.leader(cx.host, ledger).is_some()
@@ -238,12 +249,12 @@ impl Rounds {
 
     /// The most that the next round's bundles may weigh.
     fn cap(&self) -> usize {
-        if self.is_whole { Request::MAX_LINK_WEIGHT } else { MAX_WEIGHT + self.room_for_rested() }
+        if self.is_whole() { Request::MAX_LINK_WEIGHT } else { MAX_WEIGHT + self.room_for_rested() }
     }
 
     /// The same for their parts on `ledger`.
     fn cap_on(&self, ledger: Name) -> usize {
-        if self.is_whole {
+        if self.is_whole() {
             return self.whole.cap_on(ledger);
         }
         let used = self.shares.get(&ledger).map_or(0, |it| it.weight);
@@ -260,7 +271,7 @@ impl Rounds {
     fn redraft(&mut self, cx: &Context) {
         let next = mem::take(&mut self.next);
         next.bundles.iter().for_each(|it| self.line.retry(cx, &it.id));
-        if self.is_whole {
+        if self.is_whole() {
             // It is a review, and has a slot in which to look at all the line.
             self.line.release_all(|until| !matches!(until, Until::Up(_) | Until::Cut(_)));
             self.line.renew();
@@ -271,19 +282,12 @@ impl Rounds {
     fn follow_time(&mut self, cx: &Context) {
         let slot = cx.slot();
         let mut released = 0;
-        // A link that was begun in rounds is ended first.
-        let is_whole = cx.round_ms() == 0 && cx.core().unended().is_none();
-        if mem::replace(&mut self.is_whole, is_whole) != is_whole {
-            self.whole.resume(cx);
-            (self.rested, self.review_at_ms) = (None, 0);
-            self.redraft(cx);
-        }
         if mem::replace(&mut self.slot, slot) != slot {
             let used_up = |ledger| (ledger, Share { refusals: MAX_REFUSALS, ..Share::default() });
             self.shares = self.left_out_of_slot(cx).into_iter().map(used_up).collect();
             released += self.line.begin_slot();
         }
-        if !is_whole && self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
+        if !self.is_whole() && self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
             released += *self.rested.insert(self.line.release(Until::Review, usize::MAX));
         }
         if released > 0 {
@@ -318,20 +322,20 @@ impl Rounds {
         let offer_ms = self.patience.until_offered_ms(cx, self.next.weight, relays);
         let slot_ms = cx.network.slot_ms;
         let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4 && !self.is_ending;
-        (takes_rounds && cx.round_ms() > 0 && is_in_time).then_some(at_ms)
+        (takes_rounds && Mode::wanted(cx) == Mode::Beats && is_in_time).then_some(at_ms)
     }
 }
 
 impl Slot {
     /// The weight in line for the next round.
     pub(crate) fn in_line(&self, cx: &Context) -> usize {
-        let Rounds { stage, line, is_whole, .. } = &self.rounds;
+        let Rounds { stage, line, .. } = &self.rounds;
         let in_round = match stage {
             Stage::Reading(round) | Stage::Logging(round) => round.draft.weight,
             Stage::Between | Stage::Voting(..) => 0,
         };
         // Between the reviews of other rounds, those that are held are parked.
-        let held = if *is_whole { self.held.weight() } else { 0 };
+        let held = if self.rounds.is_whole() { self.held.weight() } else { 0 };
         cx.core().weight().saturating_sub(in_round + cx.core().linked_weight() + line.passed_over() + held)
     }
 
@@ -342,33 +346,32 @@ impl Slot {
         if !matches!(rounds.stage, Stage::Voting(..)) && !rounds.is_deciding(world.cx) {
             rounds.patience.note_votes_confirmed(world.cx);
         }
-        let wake_ms = match mem::take(&mut rounds.stage) {
+        let (stage, wake_ms) = match mem::take(&mut rounds.stage) {
             Stage::Reading(round) => self.await_round_reads(world, rounds, round),
             Stage::Voting(..) if Bug::LinkOpenBundle.is_planted() && rounds.whole.is_due(world.cx) => {
                 (rounds.patience, rounds.line, rounds.next) = Default::default();
-                0
+                (Stage::Between, 0)
             }
             Stage::Voting(round, mut voting) => {
                 let wake_ms = self.collect_round_votes(world, rounds, &round, &mut voting);
                 if voting.is_sure() && !round.has_rested && round.whole.is_none() {
                     rounds.deciding = Some((round, voting));
+                    (Stage::Between, wake_ms)
                 } else {
-                    rounds.stage = Stage::Voting(round, voting);
+                    (Stage::Voting(round, voting), wake_ms)
                 }
-                wake_ms
             }
-            stage @ (Stage::Between | Stage::Logging(..)) => {
-                rounds.stage = stage;
-                u64::MAX
-            }
+            stage @ (Stage::Between | Stage::Logging(..)) => (stage, u64::MAX),
         };
+        rounds.enter(stage);
         self.judge_unvoted(world, &mut rounds.whole);
+        rounds.follow_mode(world);
         let blind_until_ms = self.liveness.blind_until_ms(world.cx);
         let is_between = matches!(rounds.stage, Stage::Between);
         wake_ms.min(match rounds.stage {
             Stage::Reading(_) => u64::MAX,
             _ if world.cx.host.uptime_ms() < blind_until_ms => blind_until_ms,
-            _ if rounds.is_whole => self.prepare_whole(world, rounds, is_between),
+            _ if rounds.is_whole() => self.prepare_whole(world, rounds, is_between),
             _ => self.prepare_round(world, rounds, is_between),
         })
     }
@@ -446,7 +449,7 @@ impl Slot {
         let cap_on = |ledger| rounds.cap_on(ledger);
         // A whole round takes bundles that are on their way, since they have until its reads are over.
         let limits = Limits {
-            needs_staging: !rounds.is_whole,
+            needs_staging: !rounds.is_whole(),
             ..Limits::new(cx, &is_up, (rounds.cap(), &cap_on), &self.held)
         };
         let step = if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP };
@@ -461,14 +464,14 @@ impl Slot {
         // It keeps away from the slot's start, where rounds wait for the cuts.
         rounds.review_at_ms = cx.uptime_at(cx.slot() + 1, cx.network.slot_ms / 4);
         // A whole round has looked at the line anew, so its lanes have counted all that is left over.
-        for (ledger, load) in rounds.line.left_over().filter(|_| !rounds.is_whole) {
+        for (ledger, load) in rounds.line.left_over().filter(|_| !rounds.is_whole()) {
             if world.ledgers.leader(cx.host, ledger).is_some() {
                 self.admission.left_over(ledger, load);
             }
         }
         rounds.next.lanes.iter().for_each(|lane| self.admission.left_over(lane.copy.ledger, lane.left_over));
         for (ledger, ids) in world.staging.take_to_screen(cx.core()) {
-            rounds.losers.judge(world, ledger, ids, Moment::Screening, !rounds.is_whole);
+            rounds.losers.judge(world, ledger, ids, Moment::Screening);
         }
         if rounds.next.bundles.is_empty() {
             rounds.rested = None;
@@ -508,7 +511,7 @@ impl Slot {
                 }
             }
             (Stage::Voting(_, voting), _) => voting.hear(world.cx, ledger, response),
-            (Stage::Between | Stage::Logging(..), _) => unreachable!("a step leaves no ledger awaited"),
+            (Stage::Between | Stage::Logging(..), _) => unreachable!("these stages await no ledger"),
         }
     }
 }

@@ -48,7 +48,7 @@ impl Slot {
     /// Begins a round with the next draft.
     pub(super) fn begin_round(&mut self, world: &mut World, rounds: &mut Rounds, is_review: bool) {
         let (slot, begun_ms) = (world.cx.slot(), world.cx.host.uptime_ms());
-        let whole = rounds.is_whole.then(|| self.deadlines(world, rounds));
+        let whole = rounds.is_whole().then(|| self.deadlines(world, rounds));
         rounds.whole.deadlines = whole;
         let mut round = Round {
             slot,
@@ -62,7 +62,8 @@ impl Slot {
         self.read(world, rounds, &mut round);
         rounds.begun = Rounds::beat(world.cx);
         let next_ms = rounds.next_round_ms(world.cx, world.ledgers).unwrap_or(world.cx.network.slot_ms);
-        (rounds.due_ms, rounds.stage) = (world.cx.uptime_at(slot, next_ms), Stage::Reading(round));
+        rounds.due_ms = world.cx.uptime_at(slot, next_ms);
+        rounds.enter(Stage::Reading(round));
     }
 
     /// Asks the ledgers on which the `round` has parts about those that are new. No other ledger hears of the round.
@@ -101,27 +102,25 @@ impl Slot {
         self.read(world, rounds, round);
     }
 
-    /// Goes on with the round once its reads are over. Returns when to look again.
+    /// Goes on with the round once its reads are over. Returns its next stage, and when to look again.
     pub(super) fn await_round_reads(
         &mut self,
         world: &mut World,
         rounds: &mut Rounds,
         mut round: Round,
-    ) -> u64 {
+    ) -> (Stage, u64) {
         if let Some(deadlines) = round.whole {
             let until_ms = self.whole_reads_end_ms(world, rounds, &round, deadlines);
             let has_time_gone_back = round.slot > world.cx.slot() + 1;
             if let Some(until_ms) =
                 until_ms.filter(|&it| world.cx.host.uptime_ms() < it && !has_time_gone_back)
             {
-                rounds.stage = Stage::Reading(round);
-                return until_ms;
+                return (Stage::Reading(round), until_ms);
             }
             self.end_whole_reads(world.cx, &mut rounds.whole, &round.draft, &rounds.patience.stop_waiting());
             let read_ms = world.cx.host.uptime_ms() - round.begun_ms;
             world.cx.host.observe("round_read_ms", read_ms);
-            self.simulate_round(world, rounds, round);
-            return u64::MAX;
+            return (self.simulate_round(world, rounds, round), u64::MAX);
         }
         let (cx, Draft { bundles, lanes, .. }) = (&mut *world.cx, &round.draft);
         let is_too_late =
@@ -141,8 +140,7 @@ impl Slot {
             let until_ms =
                 if round.has_rested { deadline_ms } else { deadline_ms.min(rounds.go_on_ms(cx, &round)) };
             if cx.host.uptime_ms() < until_ms {
-                rounds.stage = Stage::Reading(round);
-                return until_ms;
+                return (Stage::Reading(round), until_ms);
             }
         }
         let late = rounds.patience.stop_waiting();
@@ -155,20 +153,19 @@ impl Slot {
             all_answered && !is_too_late && round.asked_ms == round.begun_ms && !round.draft.has_checks();
         if may_grow && rounds.patience.is_worth_another_read(cx, read_ms) {
             self.top_up(world, rounds, &mut round);
-            rounds.stage = Stage::Reading(round);
-            return 0;
+            return (Stage::Reading(round), 0);
         }
         cx.host.observe("round_read_ms", read_ms);
         if is_too_late {
             rounds.give_up(cx, &round);
-        } else {
-            rounds.stragglers.count(&round.draft);
-            self.simulate_round(world, rounds, round);
+            return (Stage::Between, u64::MAX);
         }
-        u64::MAX
+        rounds.stragglers.count(&round.draft);
+        (self.simulate_round(world, rounds, round), u64::MAX)
     }
 
-    fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) {
+    /// Returns the next stage.
+    fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) -> Stage {
         let Round { slot, draft, whole, .. } = &mut round;
         let leave = self.leave(world, *slot);
         let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, &leave);
@@ -193,12 +190,13 @@ impl Slot {
             self.end_whole_simulation(world, &mut rounds.whole, &round.draft, &simulation);
         }
         rounds.line.renew();
-        if has_linked {
-            let checked = round.draft.lanes.iter().filter(|it| it.is_used && it.copy.gives_verdicts);
-            rounds.last_checked = checked.map(|it| it.copy.ledger).collect();
-            round.proposed_ms = world.cx.host.uptime_ms();
-            rounds.stage = Stage::Logging(round);
+        if !has_linked {
+            return Stage::Between;
         }
+        let checked = round.draft.lanes.iter().filter(|it| it.is_used && it.copy.gives_verdicts);
+        rounds.last_checked = checked.map(|it| it.copy.ledger).collect();
+        round.proposed_ms = world.cx.host.uptime_ms();
+        Stage::Logging(round)
     }
 
     /// The round's entry has been applied.
@@ -220,7 +218,7 @@ impl Slot {
         let is_first = split_round_number(number).is_none_or(|(_, index)| index == 0);
         cx.host.reach(if is_first { Point::AfterOpen } else { Point::AfterBatch });
         let voting = Voting::new(cx, number, Some(round.proposed_ms));
-        rounds.stage = Stage::Voting(round, voting);
+        rounds.enter(Stage::Voting(round, voting));
     }
 }
 

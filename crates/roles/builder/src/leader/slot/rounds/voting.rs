@@ -274,11 +274,11 @@ impl Slot {
         }
 
         let (round, _) = rounds.deciding.take().unwrap_or_else(|| {
-            // The other ledgers' vetoes may have decided all of one ledger's parts.
-            rounds.patience.stop_waiting();
             let Stage::Voting(round, voting) = mem::take(&mut rounds.stage) else {
                 unreachable!("it was just that")
             };
+            // A ledger may still be awaited, if the others' vetoes have decided all its parts.
+            rounds.enter(Stage::Between);
             (round, voting)
         });
         if any_kept_turn {

@@ -5,7 +5,6 @@
 //!
 //! - It begins with its slot, and goes by the [`Timing`] that the ledgers go by.
 //! - Every ledger that gets no offer is told not to wait.
-//! - All its bundles were saved before the cut, so no loser waits for a saved single.
 //! - A ledger that misses it has no second chance in that slot. So an election is waited for, and after a miss the
 //!   ledger gets fewer parts.
 //!
@@ -26,7 +25,7 @@ use super::{
     MAX_BLOCK_WEIGHT, Round, Rounds,
     patience::{Question, WEIGHT_PER_MS},
 };
-use crate::leader::{Asked, Context};
+use crate::leader::{Asked, Context, Ledgers};
 
 /// Only drafting has a bundle staged again, so in a long slot the draft begins anew this often.
 const MAX_DRAFT_AGE_MS: u64 = 4000;
@@ -92,9 +91,13 @@ pub(super) struct Whole {
 }
 
 impl Whole {
-    /// For the slots after the last link's.
-    pub(super) fn resume(&mut self, cx: &Context) {
-        self.slot = cx.core().last_slot();
+    /// For the slots after this one.
+    pub(super) fn after(slot: u64) -> Self {
+        Self { slot, ..Self::default() }
+    }
+
+    pub(super) fn cancel_passes(&mut self, ledgers: &mut Ledgers) {
+        self.passes.drain(..).for_each(|call| drop(ledgers.cancel(call)));
     }
 
     pub(super) fn cap_on(&self, ledger: Name) -> usize {
@@ -177,8 +180,8 @@ impl Slot {
         if since_ms < last_moment_ms && !(may_begin && is_drafted) {
             return cx.uptime_at(slot, last_moment_ms);
         }
-        let Whole { passes, read_ms, caps, .. } = std::mem::take(&mut rounds.whole);
-        passes.into_iter().for_each(|call| drop(world.ledgers.cancel(call)));
+        rounds.whole.cancel_passes(world.ledgers);
+        let Whole { read_ms, caps, .. } = std::mem::take(&mut rounds.whole);
         let waiting = cx.network.ledgers.iter().map(|it| it.name).collect();
         rounds.whole = Whole { slot, waiting, read_ms, caps, ..Whole::default() };
         if may_begin {
@@ -323,6 +326,6 @@ impl Slot {
         ids.retain(|id| !self.deferrals.has(id));
         // What another group's bundles got first may be gone for good, too.
         ids.extend(vetoed);
-        self.judge(world, ledger, ids, Moment::Settled);
+        self.judge(world, ledger, ids, Moment::Sealed);
     }
 }
