@@ -179,7 +179,7 @@ what they have staged instead of sending it all again. A ledger's leader that is
   It might have succeeded. All singles of a cut share the steps, so other people's can use them up.
 - A bundle that is chained after one which is void loses that slot, even if all its own ledgers are well.
   After three such slots it is judged without a chain. So all but the first two bundles of a long chain can fail for lack of funds, though the first then lands.
-- A bundle that lacks funds, and may be paid by one that waits for a silent ledger, waits too, and so do those that it may pay. After five slots it fails.
+- A bundle that lacks funds, and may be paid by another that is pending, [waits for that one's outcome](../bugs/816-funds-that-a-saved-transaction-brings.md), and so do those that it may pay.
 - Each answer, offer, vote and certificate waits one more round trip, in which a majority confirms the leader's state and the archives take the entry. A group answers nothing while most of its replicas are down or loading.
 - A single is final at the cut, and its block's hash exists only at the seal. That is a few milliseconds after the close, or 400 ms after it if a builder dies in that slot. Its receipt waits for that hash.
 - A late close leaves less of the slot for a change of leader. With several builder groups, only the one whose turn it is has its batches held before the seal.

@@ -46,6 +46,9 @@ pub(super) struct Pending {
     /// Its place in the link, while it is `linked`.
     #[serde(skip)]
     pub(super) place: u32,
+    /// The turn that it had when it was saved, or when a checkpoint was read. Only a leader's choices rest on it.
+    #[serde(skip)]
+    first_turn: Option<u64>,
     /// Its bundle's, once it is in line.
     #[serde(skip)]
     weight: u32,
@@ -53,8 +56,8 @@ pub(super) struct Pending {
 
 impl Pending {
     pub(super) fn new(bundle: Arc<CheckedBundle>, deadline: Deadline) -> Self {
-        let (linked, was_missed, times_put_off, void_lenders, place, weight) = Default::default();
-        Self { bundle, deadline, linked, was_missed, times_put_off, void_lenders, place, weight }
+        let (linked, was_missed, times_put_off, void_lenders, place, first_turn, weight) = Default::default();
+        Self { bundle, deadline, linked, was_missed, times_put_off, void_lenders, place, first_turn, weight }
     }
 
     /// The same bundle, as it takes a new turn.
@@ -93,7 +96,14 @@ impl<'a> InLine<'a> {
 impl Line {
     /// Puts `pending` at the back.
     pub(super) fn join(&mut self, pending: Pending) {
-        self.push(pending.bundle.id, Pending { weight: pending.bundle.weight() as u32, ..pending });
+        let (weight, first_turn) =
+            (pending.bundle.weight() as u32, pending.first_turn.or(Some(self.next_turn())));
+        self.push(pending.bundle.id, Pending { weight, first_turn, ..pending });
+    }
+
+    /// The turn that the bundle with this `turn` had before it was ever sent to the back.
+    pub(super) fn first_turn(&self, turn: u64) -> u64 {
+        self.at(turn).and_then(|(_, pending)| pending.first_turn).unwrap_or(turn)
     }
 
     /// Makes it quicker to link or to free the bundles with these few `turns`, as [`CheckedBundle::warm`] does.

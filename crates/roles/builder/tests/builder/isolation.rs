@@ -284,7 +284,8 @@ fn bundles_that_wait_for_their_funds_outlast_many_changes_of_leader_and_one_with
 }
 
 #[test]
-fn a_lender_that_never_comes_keeps_only_so_many_bundles_of_sound_ledgers_waiting_and_not_for_long() {
+fn a_lender_that_never_comes_keeps_only_so_many_bundles_of_sound_ledgers_waiting_and_they_soon_take_no_room()
+{
     let ([_, hub, other], mut stage) = (LEDGERS, start_an_outage(0));
     let stranger = Wallet::derive(0, "stranger", 0);
     lend_to(&mut stage, &stranger);
@@ -298,5 +299,16 @@ fn a_lender_that_never_comes_keeps_only_so_many_bundles_of_sound_ledgers_waiting
     let waiting = stage.pending() - 1;
     assert_eq!(waiting, 8192usize.div_ceil(bundles[0].bundle.weight()));
     stage.wait_ms(5000);
-    assert_eq!(stage.pending(), 1, "only the lender is left");
+    assert_eq!(stage.pending() - 1, waiting);
+
+    let newcomer = Wallet::derive(0, "newcomer", 0);
+    lend_to(&mut stage, &newcomer);
+    let spend = stage.sign(&newcomer, 1, pay);
+    let id = stage.save_signed(&spend).remove(0).unwrap();
+    stage.wait_ms(3000);
+    assert!(stage.is_pending(id), "a new borrower has room to wait");
+
+    stage.ledger(LEDGERS[0]).elect();
+    stage.wait_ms(3000);
+    assert_eq!(stage.pending(), 0, "all fail once their lenders have ended");
 }

@@ -296,15 +296,22 @@ fn bundles_that_one_ledger_keeps_waiting_close_only_that_ledger() {
 }
 
 #[test]
-fn a_bundle_waits_for_the_funds_that_one_for_a_down_ledger_brings_for_some_slots_and_not_rounds() {
+fn a_bundle_waits_for_the_funds_that_one_for_a_down_ledger_brings_for_as_long_as_that_is_pending() {
     let ([down, hub, other], mut stage) = (LEDGERS, Stage::start_with_rounds());
     empty_all_wallets(&mut stage, hub);
     stage.ledger(down).is_up = false;
     stage.wait_ms(1000);
     let borrower = Wallet::derive(0, "borrower", 0);
     let pay = |ledgers: [Name; 2], to| move |payer, _| ledgers.map(|it| Step::transfer(it, payer, to, 1));
-    stage.save_steps(1, pay([hub, down], borrower.address()));
+    let lender = stage.save_steps(1, pay([hub, down], borrower.address())).remove(0).unwrap();
     let spend = stage.sign(&borrower, 1, pay([hub, other], Address([7; 20])));
     let id = stage.save_signed(&spend).remove(0).unwrap();
-    assert!((4000..=5100).contains(&stage.waits_ms(id)));
+    stage.wait_ms(8000);
+    assert!(stage.is_pending(id));
+    // A later lender does not prolong the wait, and this ledger shows no money whatever lands.
+    stage.ledger(down).elect();
+    stage.waits_ms(lender);
+    stage.ledger(down).is_up = false;
+    stage.save_steps(1, pay([hub, down], borrower.address()));
+    assert!(stage.waits_ms(id) <= 1100);
 }

@@ -415,6 +415,8 @@ fn a_new_leader_fixes_an_own_section_that_it_finds_open() {
     let (mut net, round, [alices, bobs]) = cut_with_round_open();
     net.restart(CASH);
     net.wait_ms(20);
+    assert_eq!(net.failure(&alices), None, "it has time to wait for the round");
+    net.wait_ms(290);
     assert_eq!(net.failure(&alices), Some(Reason::Held));
     net.next_slot();
     assert_eq!(net.block(CASH, round.at(CASH).height + 1).unwrap().own[0].id, bobs.id);

@@ -104,15 +104,17 @@ fn a_new_builder_leader_finishes_the_chain_that_it_finds_in_the_log() {
     assert_eq!(cash_of(&mut story, TRADERS), BALANCE * (TRADERS + 1));
 }
 
-/// The lender is linked in every slot and never lands, and the other bundle has no part on the late ledger.
+/// The lender is linked in every slot until it expires, and the other bundle has no part on the late ledger.
 #[test]
 fn a_bundle_without_the_money_does_not_wait_for_good_on_a_lender_that_never_lands() {
     let mut story = start();
     let lender = [buy_seats(Story::user(0).address(), FEES, 1, 1), pass_on(0, 100)].concat();
-    let bundles = [story.sign(&Story::user(0), 60, lender), story.sign(&Story::user(1), 60, pass_on(1, 150))];
+    let bundles = [story.sign(&Story::user(0), 25, lender), story.sign(&Story::user(1), 60, pass_on(1, 150))];
     let ids = send_in_order(&mut story, &bundles);
     lose_offers_to(&mut story, TICKETS);
-    story.wait_ms(30_000);
+    story.wait_ms(20_000);
+    assert_eq!(story.tally(&ids), BTreeMap::from([("pending", 2)]));
+    story.wait_ms(10_000);
     assert_eq!(story.tally(&ids[1..]), BTreeMap::from([("insufficient_funds", 1)]));
 }
 
@@ -135,16 +137,13 @@ fn a_chain_outlasts_a_ledger_that_is_late_for_two_slots() {
     assert_a_chain_outlasts_a_late_ledger(2, start());
 }
 
-// Known issue: a bundle can fail for lack of funds that a delayed one would have brought.
 #[test]
-#[should_panic(expected = "the chain has broken")]
 fn without_rounds_a_chain_outlasts_a_ledger_that_is_late_for_four_slots() {
     let story = Story::start_without_rounds(0, Story::network(&THREE_LEDGERS), genesis(TRADERS + 1, BALANCE));
     assert_a_chain_outlasts_a_late_ledger(4, story);
 }
 
 #[test]
-#[should_panic(expected = "the chain has broken")]
 fn a_chain_outlasts_a_ledger_that_is_late_for_twelve_slots() {
     assert_a_chain_outlasts_a_late_ledger(12, start());
 }

@@ -213,9 +213,7 @@ fn a_bundle_that_one_ledger_keeps_putting_off_does_not_keep_the_only_room_of_ano
 }
 
 /// `FEES` takes five parts in a block. Each stranger passes on what an earlier bundle brings, which touches that ledger.
-// Known issue: a bundle can fail for lack of funds that one which is put off would have brought.
 #[test]
-#[should_panic(expected = "the chain has broken")]
 fn a_chain_outlasts_blocks_that_are_too_small_for_its_lenders() {
     let network = Story::network(&THREE_LEDGERS);
     let mut story = Story::start_with_policies(0, network, genesis(2, 100), [(FEES, taking_parts(5))]);

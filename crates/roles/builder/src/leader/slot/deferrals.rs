@@ -1,18 +1,23 @@
-//! Keeps a chain whole while a ledger is silent.
+//! Keeps a bundle from failing for lack of funds that another pending bundle may bring.
 //!
-//! A bundle that touches a silent ledger cannot be linked. Those that are to spend what it brings would then
-//! fail for lack of funds, on ledgers that are well. They wait for it instead, for a few slots.
+//! That *lender* may wait for a silent ledger, for room, or for a single that tops it up. Its borrowers wait for as long as
+//! it is pending, and so do theirs. Only a lender that was saved when the borrower began to wait counts, so each wait ends.
+//!
+//! A lender that seems to fail counts until its ledger has said that no single can help it. The ledger is asked about all
+//! bundles of such a chain at once, so a hopeless chain of any length fails in two rounds.
+//!
+//! Turns here are those that bundles had when they were saved, since a lender that is void may go to the back of the line.
 //!
 //! Whom a bundle pays is told from its steps alone, so it may never pay. That only puts off a failure.
 
 use hashbrown::{HashMap, HashSet};
 use sb_protocol::{Address, Bundle, BundleId, Name};
 
-/// So a chain outlasts a silence of three slots, wherever in a slot that begins, and the slot of catching up.
-const MAX_DEFERRALS: u8 = 5;
 /// The most weight that waits in this way. Anyone can make a bundle look as if it were about to be paid for.
 /// Those with a silent ledger of their own do not count, since that ledger's backlog has its own bound.
 const MAX_REPRIEVED_WEIGHT: usize = 8192;
+/// After so many slots a wait is *long*. Long waits have a bound of the same size, so they take no room from new ones.
+const LONG_WAIT_SLOTS: u64 = 5;
 
 /// An account on a ledger.
 pub(crate) type Account = (Name, Address);
@@ -20,10 +25,13 @@ pub(crate) type Account = (Name, Address);
 /// A bundle that has stopped at a step for which an account may not have enough.
 pub(crate) struct Short<'a> {
     pub(crate) id: BundleId,
+    pub(crate) turn: u64,
     pub(crate) bundle: &'a Bundle,
     pub(crate) account: Account,
-    /// Whether the link would have made up for that, had all its ledgers answered.
-    pub(crate) is_untried: bool,
+    /// Whether it surely fails as things stand. Otherwise it depends on an open part.
+    pub(crate) fails: bool,
+    /// Whether the round's own credits would make up for that, and only something else has kept it from being chained.
+    pub(crate) is_covered: bool,
     /// Whether one of its own ledgers is silent, so that it would wait even if it had the funds.
     pub(crate) is_stranded: bool,
 }
@@ -33,51 +41,172 @@ pub(crate) fn credited(bundle: &Bundle) -> impl Iterator<Item = Account> {
     bundle.steps.iter().map(|step| (step.ledger, if step.payment == 0 { step.to } else { step.from }))
 }
 
+/// The accounts from which `bundle` spends.
+pub(crate) fn payers(bundle: &Bundle) -> impl Iterator<Item = Account> {
+    bundle.steps.iter().filter(|step| step.payment == 0).map(|step| (step.ledger, step.from))
+}
+
+/// For each account that some bundles credit, the earliest of their turns.
+#[derive(Default)]
+pub(crate) struct Lenders(HashMap<Account, u64>);
+
+impl Lenders {
+    pub(crate) fn add(&mut self, turn: u64, bundle: &Bundle) {
+        for account in credited(bundle) {
+            self.0.entry(account).and_modify(|first| *first = turn.min(*first)).or_insert(turn);
+        }
+    }
+
+    pub(crate) fn first_for(&self, account: &Account) -> Option<u64> {
+        self.0.get(account).copied()
+    }
+}
+
+/// When a round has been simulated.
+#[derive(Clone, Copy)]
+pub(crate) struct Time {
+    pub(crate) slot: u64,
+    /// The first turn that no draft has looked at.
+    pub(crate) next_turn: u64,
+}
+
+struct Wait {
+    since: Time,
+    /// Whether its ledger has said that it fails even with the saved singles.
+    needs_lender: bool,
+}
+
+/// Why a bundle must not fail yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Deferral {
+    /// It waits for a lender that may land.
+    Waits,
+    /// The same, and it has for long.
+    WaitsLong,
+    /// It waits to hear whether a lender can land at all.
+    Doubts,
+}
+
 #[derive(Default)]
 pub(crate) struct Deferrals {
-    /// In how many slots each pending bundle has had one, and the last of them.
-    counts: HashMap<BundleId, (u8, u64)>,
-    /// Those that got one when they were last granted.
-    now: HashSet<BundleId>,
+    /// Those of the pending bundles that have ever had one.
+    waits: HashMap<BundleId, Wait>,
+    /// Those of the last round.
+    now: HashMap<BundleId, Deferral>,
+    /// The weight of their new waits, and of their long ones.
+    weights: [usize; 2],
 }
 
 impl Deferrals {
-    /// Finds those of `short` that may be paid for by a bundle that was left untried, or by one of each other.
-    /// An account `is_awaited` if a bundle that could not be linked in this `slot` credits it.
-    pub(crate) fn grant<'a>(
+    /// Forgets the last round's, and defers those of `short` that are covered, or that a lender may pay for.
+    /// `first_lender` gives the earliest turn among the bundles that may yet land and that credit an account.
+    pub(crate) fn grant(
         &mut self,
-        slot: u64,
-        short: &'a [Short<'a>],
-        is_awaited: impl Fn(&Account) -> bool,
+        time: Time,
+        short: &[Short],
+        first_lender: impl Fn(&Account) -> Option<u64>,
     ) {
         self.now.clear();
-        let is_first = |it: &&Short| it.is_untried || is_awaited(&it.account);
-        let mut next: Vec<_> = short.iter().filter(is_first).rev().collect();
-        if next.is_empty() {
+        self.weights = [0; 2];
+        let is_first = |it: &&Short| it.is_covered || self.counts(time, it, first_lender(&it.account));
+        let first = short.iter().filter(is_first).collect();
+        self.spread(time, first, short.iter(), Deferral::Waits);
+    }
+
+    /// Also defers those that fail, and that one of the `doubtful` lenders may pay for.
+    pub(crate) fn grant_in_doubt(&mut self, time: Time, short: &[Short], doubtful: &Lenders) {
+        let failing = Vec::from_iter(short.iter().filter(|it| it.fails && !self.has(&it.id)));
+        let is_first = |it: &&Short| {
+            self.counts(time, it, doubtful.first_for(&it.account).filter(|&turn| turn != it.turn))
+        };
+        let first = failing.iter().copied().filter(is_first).collect();
+        self.spread(time, first, failing.into_iter(), Deferral::Doubts);
+    }
+
+    /// The lenders before this turn count for the `borrower`.
+    fn horizon(&self, time: Time, borrower: &Short) -> u64 {
+        self.waits.get(&borrower.id).map_or(time, |it| it.since).next_turn
+    }
+
+    fn counts(&self, time: Time, borrower: &Short, lender_turn: Option<u64>) -> bool {
+        lender_turn.is_some_and(|turn| turn < self.horizon(time, borrower))
+    }
+
+    /// Gives the `deferral` to the `first`, and to all among the `rest` that those may pay for, at any remove.
+    fn spread<'a>(
+        &mut self,
+        time: Time,
+        first: Vec<&'a Short<'a>>,
+        rest: impl Iterator<Item = &'a Short<'a>>,
+        deferral: Deferral,
+    ) {
+        if first.is_empty() {
             return;
         }
-        let mut by_account = HashMap::<Account, Vec<&Short>>::new();
-        short.iter().for_each(|it| by_account.entry(it.account).or_default().push(it));
-        let mut weight = 0;
-        while let Some(&Short { ref id, bundle, is_stranded, .. }) = next.pop() {
-            if !is_stranded && weight >= MAX_REPRIEVED_WEIGHT {
+        let mut by_account = HashMap::<Account, Vec<(u64, &Short)>>::new();
+        rest.for_each(|it| by_account.entry(it.account).or_default().push((self.horizon(time, it), it)));
+        by_account.values_mut().for_each(|borrowers| borrowers.sort_by_key(|&(horizon, _)| horizon));
+        let mut next = Vec::from_iter(first.into_iter().rev());
+        while let Some(lender) = next.pop() {
+            if self.has(&lender.id) || !self.defer(time, lender, deferral) {
                 continue;
             }
-            let (count, last_slot) = self.counts.entry(*id).or_default();
-            if (*count < MAX_DEFERRALS || *last_slot == slot) && self.now.insert(*id) {
-                (*count, *last_slot) = (*count + u8::from(*last_slot != slot), slot);
-                weight += if is_stranded { 0 } else { bundle.weight() };
-                next.extend(credited(bundle).filter_map(|account| by_account.remove(&account)).flatten());
+            for account in credited(lender.bundle) {
+                let Some(borrowers) = by_account.get_mut(&account) else { continue };
+                let from = borrowers.partition_point(|&(horizon, _)| horizon <= lender.turn);
+                next.extend(borrowers.drain(from..).map(|(_, it)| it));
             }
         }
     }
 
-    /// Whether the bundle must not be failed yet.
+    /// Defers one bundle, and says whether there was room for it.
+    fn defer(&mut self, time: Time, short: &Short, deferral: Deferral) -> bool {
+        let is_long =
+            self.waits.get(&short.id).is_some_and(|it| it.since.slot + LONG_WAIT_SLOTS <= time.slot);
+        if !short.is_stranded {
+            let weight = &mut self.weights[usize::from(is_long)];
+            if *weight >= MAX_REPRIEVED_WEIGHT {
+                return false;
+            }
+            *weight += short.bundle.weight();
+        }
+        self.waits.entry(short.id).or_insert(Wait { since: time, needs_lender: false });
+        self.now.insert(
+            short.id,
+            if is_long && deferral == Deferral::Waits { Deferral::WaitsLong } else { deferral },
+        );
+        true
+    }
+
+    /// Why the bundle must not be failed yet, if so.
+    pub(crate) fn of(&self, id: &BundleId) -> Option<Deferral> {
+        self.now.get(id).copied()
+    }
+
     pub(crate) fn has(&self, id: &BundleId) -> bool {
-        self.now.contains(id)
+        self.now.contains_key(id)
+    }
+
+    /// Its ledger has said that the bundle `id` fails even with the saved singles.
+    pub(crate) fn note_needs_lender(&mut self, id: &BundleId) {
+        self.waits.get_mut(id).into_iter().for_each(|wait| wait.needs_lender = true);
+    }
+
+    pub(crate) fn needs_lender(&self, id: &BundleId) -> bool {
+        self.waits.get(id).is_some_and(|wait| wait.needs_lender)
     }
 
     pub(crate) fn finished(&mut self, id: &BundleId) {
-        self.counts.remove(id);
+        self.waits.remove(id);
     }
+}
+
+/// Takes out of `bundles`, which a ledger has vetoed, those that may only have lost their lender among them.
+pub(crate) fn drop_borrowers(bundles: &mut Vec<(BundleId, &Bundle)>) {
+    let mut credits = HashSet::new();
+    bundles.retain(|(_, bundle)| {
+        let borrows = payers(bundle).any(|account| credits.contains(&account));
+        credits.extend(credited(bundle));
+        !borrows
+    });
 }

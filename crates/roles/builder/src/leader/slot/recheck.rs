@@ -14,12 +14,14 @@ use crate::{FailedPart, leader::Context};
 ///
 /// Only a ledger knows whether its block has singles that a look leaves out. So a look either goes *ahead*, and spares the
 /// bundles that a saved or early single may help, or has its own reason why none can.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Moment {
     /// At once, for those that surely fail on a base. This answer waits for a second replica to find the same.
     Now,
     /// The same for those that have waited for a cut. The singles from before them have run, so it need not look ahead.
     AfterCut,
+    /// As [`Self::Now`], only to learn whether a single can help them. None fails, since they wait for a lender.
+    Probe,
     /// Once a round is settled, for those that then surely fail. So the losers of the last seats hear with the winners.
     Settled,
     /// The same once a whole link is sealed, and the ledger waits for the settling. It cannot look ahead, so none fails if
@@ -37,7 +39,7 @@ impl Moment {
         !matches!(self, Self::AfterCut | Self::Sealed)
     }
 
-    /// Whether its bundles have just failed in a round's simulation.
+    /// Whether its bundles have just failed in a round's simulation, and are parked until the answer.
     pub(crate) fn follows_simulation(self) -> bool {
         matches!(self, Self::Now | Self::AfterCut)
     }

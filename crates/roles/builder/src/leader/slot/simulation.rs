@@ -18,6 +18,7 @@ const RETRY_FACTOR: usize = 2;
 pub(crate) trait Permits {
     /// If not, the bundle stays as it is until the next round.
     fn may_link(&self, id: &BundleId) -> bool;
+    /// Whether it may come after lenders that are likely to be void.
     fn may_chain(&self, id: &BundleId) -> bool;
     /// How many parts the ledger of this lane is likely to take. Its other bundles must not hold what others want.
     fn likely_parts(&self, lane: &Lane) -> usize;
@@ -59,8 +60,8 @@ struct Waiting {
     last_stop: (u16, Part),
     /// The step that depends on an open part, or how it fails on the base.
     first_try: Result<u8, Failure>,
-    /// Whether only the silence of a ledger kept it from being chained.
-    is_untried: bool,
+    /// As [`Short::is_covered`].
+    is_covered: bool,
 }
 
 impl Simulation {
@@ -96,11 +97,13 @@ impl Simulation {
     /// Returns their turns.
     fn chain_waiting(&mut self, bundles: &[Drafted], lanes: &mut [Lane], permits: &impl Permits) -> Vec<u64> {
         let (mut turns, mut runs_left) = (Vec::new(), RETRY_FACTOR * bundles.len());
+        let are_lenders_likely = lanes.iter().all(|it| !it.is_used || permits.likely_parts(it) == usize::MAX);
+        let may_chain = |id: &BundleId| permits.may_link(id) && (are_lenders_likely || permits.may_chain(id));
         while let Some(left) = runs_left.checked_sub(self.waiting.len()) {
             let before = self.waiting.len();
             self.waiting.retain_mut(|waiting| {
                 let drafted = &bundles[waiting.at];
-                let is_chained = chain(drafted, waiting, lanes, permits);
+                let is_chained = chain(drafted, waiting, lanes, may_chain);
                 turns.extend(is_chained.then_some(drafted.turn));
                 !is_chained
             });
@@ -149,14 +152,27 @@ impl Simulation {
     }
 
     /// Those that are waiting, and that a credit could help.
-    pub(crate) fn short<'a>(&self, Draft { bundles, lanes, .. }: &'a Draft) -> Vec<Short<'a>> {
+    pub(crate) fn short<'a>(
+        &self,
+        Draft { bundles, lanes, .. }: &'a Draft,
+        first_turn: impl Fn(u64) -> u64,
+    ) -> Vec<Short<'a>> {
         let lacks = |it: &Failure| matches!(it.reason, Reason::InsufficientFunds | Reason::NotOwned);
-        let short = |&Waiting { at, first_try, is_untried, .. }: &Waiting| {
+        let short = |&Waiting { at, first_try, is_covered, .. }: &Waiting| {
             let step = first_try.map_or_else(|failure| failure.step.filter(|_| lacks(&failure)), Some)?;
             let drafted = &bundles[at];
             let (id, bundle, is_stranded) = (drafted.id, &drafted.bundle.bundle, !drafted.is_known(lanes));
             let step = &bundle.steps[usize::from(step) - 1];
-            Some(Short { id, bundle, account: (step.ledger, step.from), is_untried, is_stranded })
+            let (account, fails) = ((step.ledger, step.from), first_try.is_err());
+            Some(Short {
+                id,
+                turn: first_turn(drafted.turn),
+                bundle,
+                account,
+                fails,
+                is_covered,
+                is_stranded,
+            })
         };
         self.waiting.iter().filter_map(short).collect()
     }
@@ -224,7 +240,7 @@ fn try_plain(
             first_stop: (lane, part),
             last_stop: (lane, part),
             first_try,
-            is_untried: false,
+            is_covered: false,
         };
         match copy.run(&drafted.bundle.bundle, part) {
             _ if Bug::InclusionOnly.is_planted() => admitted.push(Some(Effects::new())),
@@ -237,7 +253,12 @@ fn try_plain(
 }
 
 /// Links the bundle after the others, if it succeeds once they have landed.
-fn chain(drafted: &Drafted, waiting: &mut Waiting, lanes: &mut [Lane], permits: &impl Permits) -> bool {
+fn chain(
+    drafted: &Drafted,
+    waiting: &mut Waiting,
+    lanes: &mut [Lane],
+    may_chain: impl Fn(&BundleId) -> bool,
+) -> bool {
     // The losers of a sale may be most of the slot.
     let (lane, part) = waiting.last_stop;
     if !lanes[usize::from(lane)].copy.may_lend_to(part) {
@@ -254,8 +275,8 @@ fn chain(drafted: &Drafted, waiting: &mut Waiting, lanes: &mut [Lane], permits: 
             admitted.push(chained);
         }
     }
-    waiting.is_untried = admitted.len() < drafted.parts.len();
-    if waiting.is_untried || !permits.may_link(&drafted.id) || !permits.may_chain(&drafted.id) {
+    waiting.is_covered = true;
+    if admitted.len() < drafted.parts.len() || !may_chain(&drafted.id) {
         return false;
     }
     for (&(lane, part), chained) in drafted.parts.iter().zip(&admitted) {

@@ -12,7 +12,7 @@ use sb_protocol::{Bundle, BundleId, CheckedBundle, Name};
 use super::{Outbox, Staging};
 use crate::{
     BuilderState,
-    leader::slot::deferrals::{Account, credited},
+    leader::slot::deferrals::{credited, payers},
 };
 
 /// What is beyond this in a backlog is run, so that it takes money to fill the rest.
@@ -91,11 +91,6 @@ impl Staging {
         bundle.steps.iter().any(|step| self.outboxes.get(&step.ledger).is_some_and(Outbox::is_screened))
             && payers(bundle).any(|account| is_up(account.0) && credited.contains(&account))
     }
-}
-
-/// The accounts from which `bundle` spends.
-fn payers(bundle: &Bundle) -> impl Iterator<Item = Account> {
-    bundle.steps.iter().filter(|step| step.payment == 0).map(|step| (step.ledger, step.from))
 }
 
 impl Outbox {

@@ -9,8 +9,10 @@ const SINGLE_SLACK_MS: u64 = 700;
 /// ...and how many delays between nodes, for its way to the leader and its outcome's way back.
 const SINGLE_DELAYS: u64 = 8;
 /// What a leader saves this soon, plus two round trips, may have been sent again after a failover.
-/// Such a single is older than it looks, and has no time left to wait on a hold.
+/// Such a single is older than it looks, and has no time left to wait for another cut.
 const RESENT_WITHIN_MS: u64 = 20;
+/// How much of the promise is kept for finishing a cut, by a single whose election is behind it.
+const FINISH_CUT_MS: u64 = 300;
 /// Cuts may come at this share of real time for good, since clocks lean by as much...
 const FASTEST_PERCENT: u64 = 105;
 /// ...and so many of them sooner than that, as after an election or one step of the time.
@@ -85,12 +87,26 @@ impl Cadence {
 
     /// The uptime until which the last cut's deferred singles can wait, and still end in time.
     pub(super) fn defers_until_ms(&self, cx: &Context) -> u64 {
-        let slot_ms = cx.network.slot_ms;
-        // A new leader's singles may have been sent again, and so be older than they look.
-        let knows_ages = self.leading_since_ms + slot_ms < cx.start_ms(self.slot);
-        let spare_ms = SINGLE_WITHIN_MS
-            .saturating_sub(slot_ms.min(1000) + SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms);
-        if knows_ages { spare_ms.min(slot_ms / 2).saturating_add_signed(self.start_ms) } else { 0 }
+        let (slot_ms, start_ms) = (cx.network.slot_ms, cx.start_ms(self.slot));
+        let within_ms = (SINGLE_WITHIN_MS + slot_ms.saturating_sub(1000))
+            .saturating_sub(SINGLE_DELAYS * cx.network.delay_ms);
+        let spare_ms = within_ms.saturating_sub(slot_ms + SINGLE_SLACK_MS).min(slot_ms / 2);
+        let mut until_ms = (start_ms.max(self.leading_since_ms) + spare_ms).min(start_ms + slot_ms);
+        if start_ms <= self.leading_since_ms + slot_ms {
+            // A single that has met the change of leader goes by its own age. One that was sent again may have waited
+            // through the election first.
+            let resent_until_ms = self.resent_until_ms(cx);
+            for since_ms in cx.core().deferred_since_ms().filter(|&it| it < resent_until_ms) {
+                let unseen_ms = if since_ms >= self.leading_since_ms { SINGLE_SLACK_MS } else { 0 };
+                until_ms = until_ms.min((since_ms + within_ms).saturating_sub(unseen_ms + FINISH_CUT_MS));
+            }
+        }
+        until_ms.saturating_sub(start_ms).saturating_add_signed(self.start_ms)
+    }
+
+    /// The ledger's time until which what this leader has saved may have been sent again.
+    fn resent_until_ms(&self, cx: &Context) -> u64 {
+        self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms
     }
 
     pub(super) fn finish_cut(&mut self, cx: &mut Context) {
@@ -106,7 +122,6 @@ impl Cadence {
         let uses_spare = self.may_cut_ms > all_spare_ms;
         self.may_cut_ms = self.may_cut_ms.max(all_spare_ms) + (slot_ms * 100 / FASTEST_PERCENT) as i64;
         self.leading_since_ms = self.leading_since_ms.min(cx.time_ms());
-        let resent_until_ms = self.leading_since_ms + RESENT_WITHIN_MS + 4 * cx.network.delay_ms;
         let slack_ms = SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms;
         let in_time_from_ms = (cx.start_ms(slot + 1) + slack_ms).saturating_sub(SINGLE_WITHIN_MS);
         let max_singles = cx.settings.policy.block_size().singles;
@@ -122,7 +137,7 @@ impl Cadence {
             height,
             slot,
             max_singles,
-            patient_from_ms: in_time_from_ms.max(resent_until_ms),
+            patient_from_ms: in_time_from_ms.max(self.resent_until_ms(cx)),
             outside_time: cx.outside_time_for_cut(&mut self.was_unwitnessed),
         });
         // Otherwise each new leader would have spare cuts of its own.

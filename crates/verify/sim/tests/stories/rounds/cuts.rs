@@ -11,6 +11,7 @@ use sb_sim::Story;
 use super::{BALANCE, PROMPT_MS, Scene};
 use crate::{
     CASH, FEES,
+    chance::tell_each,
     messages::{is_certificate, is_decision},
 };
 
@@ -70,6 +71,35 @@ fn a_single_that_meets_a_round_at_the_cut_waits_for_it_and_no_other_does() {
     assert_eq!(scene.story.times_reached(Point::SinglesDeferred), 1);
     scene.lands_within(PROMPT_MS);
     scene.audit();
+}
+
+/// The same just after a change of leader. The single is saved by the old leader, or by the new one at once or later.
+#[test]
+fn a_new_leader_lets_a_single_wait_for_the_round_that_funds_it() {
+    tell_each([(400, 600), (500, 500), (600, 300)], |(single_ms, hand_over_ms)| {
+        let mut scene = Scene::without_early_singles(0);
+        let (cut_ms, leader) = (scene.story.now_ms() + 900, scene.story.leader(CASH));
+        let successor = scene.story.members(CASH).into_iter().find(|&it| it != leader).unwrap();
+        let mut single = None;
+        for age_ms in (300..900).step_by(100) {
+            scene.story.wait_until_slot_age(age_ms);
+            single = single.or_else(|| (age_ms == single_ms).then(|| scene.pay(1, 2 * BALANCE, &[CASH])));
+            if age_ms == hand_over_ms {
+                scene.story.make_leader(successor);
+            }
+        }
+        scene.story.lose(move |now_ms, _, to, message| {
+            to.group == CASH && is_certificate(message) && now_ms < cut_ms + 100
+        });
+        scene.story.wait_until_slot_age(900);
+        let gift =
+            |ledger| Step::transfer(ledger, Story::user(2).address(), Story::user(1).address(), BALANCE);
+        let gift = scene.post(2, vec![gift(CASH), gift(FEES)]);
+        scene.applied_within(gift, PROMPT_MS);
+        scene.applied_within(single.unwrap(), 400);
+        assert_eq!(scene.story.times_reached(Point::SinglesDeferred), 1);
+        scene.audit();
+    });
 }
 
 /// Just after a cut that has deferred a single, until the round with the gift that funds it is settled. Returns both ids.

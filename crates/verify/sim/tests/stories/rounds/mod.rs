@@ -3,6 +3,7 @@
 mod changes;
 mod cuts;
 mod early;
+mod funding;
 mod late_messages;
 mod steps;
 mod stragglers;

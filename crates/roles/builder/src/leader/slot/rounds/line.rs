@@ -36,6 +36,8 @@ pub(super) enum Until {
     Up(Name),
     /// This ledger's next block.
     Cut(Name),
+    /// The next slot, by which its lender may have landed.
+    Slot,
     /// The next review. It *rests* meanwhile: it is unlikely to land, and nothing says when that changes.
     Review,
 }
@@ -64,8 +66,8 @@ pub(super) struct Line {
     parked: HashMap<BundleId, (Until, u64)>,
     /// The queues that the next draft has had its share of.
     released: BTreeSet<Until>,
-    /// The accounts that are credited by the bundles that wait for a ledger's return, each with how many.
-    awaited: HashMap<Account, usize>,
+    /// The accounts that parked bundles credit, each with how many do, and the earliest first turn that has been among them.
+    awaited: HashMap<Account, (usize, u64)>,
     /// How often each bundle has been put off in this slot, and by which ledger last.
     put_off: HashMap<BundleId, (u8, Name)>,
 }
@@ -94,20 +96,20 @@ impl Line {
         })
     }
 
-    /// Whether a bundle that waits for a ledger's return credits `account`.
-    pub(super) fn awaits_credit(&self, account: &Account) -> bool {
-        self.awaited.contains_key(account)
+    /// If a parked bundle credits `account`, a turn that is no later than the earliest such bundle's.
+    pub(super) fn first_parked_lender(&self, account: &Account) -> Option<u64> {
+        self.awaited.get(account).map(|&(_, turn)| turn)
     }
 
-    /// Those that the present round lacks only because they are on their way to a ledger.
-    pub(super) fn unstaged<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Arc<CheckedBundle>> {
-        self.unstaged.iter().filter_map(|&turn| Some(cx.core().in_line_at(turn)?.bundle))
+    /// Those that the present round lacks, and that the next will try.
+    pub(super) fn left_for_next<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = InLine<'a>> {
+        self.unstaged.iter().chain(&self.ready).filter_map(|&turn| cx.core().in_line_at(turn))
     }
 
     /// Releases what has waited for a cut, and returns its weight.
     pub(super) fn begin_slot(&mut self) -> usize {
         self.put_off.clear();
-        self.release_all(|until| matches!(until, Until::Cut(_)))
+        self.release_all(|until| matches!(until, Until::Cut(_) | Until::Slot))
     }
 
     /// Has all those go into the next draft whose wait `is_over`, and returns their weight.
@@ -142,14 +144,16 @@ impl Line {
         }
     }
 
-    pub(super) fn park(&mut self, until: Until, turn: u64, bundle: &Arc<CheckedBundle>) {
+    pub(super) fn park(&mut self, cx: &Context, until: Until, turn: u64, bundle: &Arc<CheckedBundle>) {
         self.forget(&bundle.id);
         self.parked.insert(bundle.id, (until, turn));
         let queue = self.queues.entry(until).or_default();
         queue.bundles.insert(turn, bundle.clone());
         queue.load.insert(bundle.weight());
-        if matches!(until, Until::Up(_)) {
-            credited(&bundle.bundle).for_each(|account| *self.awaited.entry(account).or_default() += 1);
+        let first_turn = cx.core().first_turn(turn);
+        for account in credited(&bundle.bundle) {
+            let (count, earliest) = self.awaited.entry(account).or_insert((0, first_turn));
+            (*count, *earliest) = (*count + 1, first_turn.min(*earliest));
         }
     }
 
@@ -168,13 +172,13 @@ impl Line {
         if queue.bundles.is_empty() {
             self.queues.remove(&until);
         }
-        for account in credited(&bundle.bundle).filter(|_| matches!(until, Until::Up(_))) {
-            let Entry::Occupied(mut count) = self.awaited.entry(account) else {
+        for account in credited(&bundle.bundle) {
+            let Entry::Occupied(mut lenders) = self.awaited.entry(account) else {
                 unreachable!("it was counted")
             };
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
+            lenders.get_mut().0 -= 1;
+            if lenders.get().0 == 0 {
+                lenders.remove();
             }
         }
         Some(turn)
@@ -201,7 +205,7 @@ impl Line {
             Until::RoomOn(ledger) | Until::Up(ledger) => {
                 (limits.is_up)(ledger).then(|| (until, (limits.cap_on)(ledger)))
             }
-            Until::Cut(_) | Until::Review => None,
+            Until::Cut(_) | Until::Slot | Until::Review => None,
         };
         let shares = Vec::from_iter(self.queues.keys().filter_map(share));
         // While ledgers are behind with staging, more would only be looked at in vain.
@@ -257,7 +261,7 @@ impl Line {
         it @ InLine { turn, id, weight, bundle }: InLine,
     ) -> bool {
         if let Some(&(MAX_PUT_OFF.., ledger)) = self.put_off.get(id) {
-            self.park(Until::Cut(ledger), turn, bundle);
+            self.park(cx, Until::Cut(ledger), turn, bundle);
             return true;
         }
         match draft.take(cx, limits, staging, it) {
@@ -267,11 +271,11 @@ impl Line {
                 self.unstaged.insert(turn);
                 self.unstaged_weight += weight;
             }
-            Err(LeftOut::Full) => self.park(Until::Room, turn, bundle),
-            Err(LeftOut::FullOn(ledger)) => self.park(Until::RoomOn(ledger), turn, bundle),
-            Err(LeftOut::Down(ledger)) => self.park(Until::Up(ledger), turn, bundle),
+            Err(LeftOut::Full) => self.park(cx, Until::Room, turn, bundle),
+            Err(LeftOut::FullOn(ledger)) => self.park(cx, Until::RoomOn(ledger), turn, bundle),
+            Err(LeftOut::Down(ledger)) => self.park(cx, Until::Up(ledger), turn, bundle),
             Err(LeftOut::Expiry | LeftOut::Unstaged | LeftOut::Stuck) => {
-                self.park(Until::Review, turn, bundle)
+                self.park(cx, Until::Review, turn, bundle)
             }
         }
         true

@@ -2,19 +2,20 @@
 //!
 //! One that surely fails is judged at once, so that it hears as soon as the winners. It waits for the ledger's next cut
 //! only if a saved single may help it, and for one cut at most. One that depends on this round's bundles is judged once
-//! they are settled, and is otherwise tried in the next round.
+//! they are settled, and is otherwise tried in the next round. None fails while a pending bundle
+//! [may fund it](super::super::deferrals).
 
 use std::collections::BTreeMap;
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use sb_group::Response;
 use sb_protocol::{BundleId, Name};
 
 use super::{
     super::{
         Slot, World,
-        deferrals::credited,
-        draft::Drafted,
+        deferrals::{Deferral, Lenders, Time},
+        draft::{Drafted, Lane},
         errands::Errands,
         recheck::{Judged, Moment, Recheck},
         simulation::{Simulation, Stop},
@@ -22,7 +23,7 @@ use super::{
     Round, Rounds, Stage,
     line::Until,
 };
-use crate::leader::Asked;
+use crate::leader::{Asked, Context};
 
 /// Each round tries so much weight again of the bundles that depend on others...
 const MAX_RETRIED_WEIGHT: usize = 2048;
@@ -48,9 +49,10 @@ impl Losers {
         }
     }
 
-    /// If singles of `ledger` may help the bundle `id`: whether it has run them, by its block at this `height`.
-    fn has_had_its_cut(&self, id: &BundleId, ledger: Name, height: u64) -> Option<bool> {
-        self.helped.get(id).filter(|(helper, _)| *helper == ledger).map(|&(_, last_cut)| last_cut < height)
+    /// If singles of the ledger of this `lane` may help the bundle `id`: whether it has run them, by the base that it has shown.
+    fn has_had_its_cut(&self, id: &BundleId, Lane { copy, .. }: &Lane) -> Option<bool> {
+        let &(_, last_cut) = self.helped.get(id).filter(|(helper, _)| *helper == copy.ledger)?;
+        Some(last_cut < copy.base().expect("it has answered").height)
     }
 
     /// Has those of these bundles fail that surely fail on `ledger` at this `moment`.
@@ -69,6 +71,43 @@ impl Losers {
 }
 
 impl Slot {
+    /// Defers the bundles of the `round` that lack what another pending bundle may bring.
+    fn defer_borrowers(&mut self, cx: &Context, rounds: &Rounds, round: &Round, simulation: &Simulation) {
+        let (Rounds { line, losers, .. }, draft) = (rounds, &round.draft);
+        let first_turn = |turn| cx.core().first_turn(turn);
+        let (short, time) =
+            (simulation.short(draft, first_turn), Time { slot: round.slot, next_turn: line.next_turn() });
+        let rest = || simulation.rest(draft).take_while(|_| !short.is_empty());
+        // With a whole round the next is a slot away, so the rivals for a seat must not keep each other from hearing.
+        let may_land = |(it, stop): &(&Drafted, Stop)| match stop {
+            Stop::Unready => true,
+            _ if round.whole.is_some() && !it.is_known(&draft.lanes) => true,
+            Stop::Depends(..) => round.whole.is_none(),
+            Stop::Fails(lane) => losers.has_had_its_cut(&it.id, lane) == Some(false),
+        };
+        let mut likely = Lenders::default();
+        rest().filter(may_land).for_each(|(it, _)| likely.add(first_turn(it.turn), &it.bundle.bundle));
+        let left_out = line.left_for_next(cx).take_while(|_| !short.is_empty());
+        left_out.for_each(|it| likely.add(first_turn(it.turn), &it.bundle.bundle));
+        self.deferrals.grant(time, &short, |account| {
+            likely.first_for(account).into_iter().chain(line.first_parked_lender(account)).min()
+        });
+
+        let is_doubtful = |(it, stop): &(&Drafted, Stop)| match stop {
+            // A whole round comes just after the cut, which has run the singles from before its bundles.
+            Stop::Fails(_) if round.whole.is_some() => false,
+            Stop::Fails(lane) => {
+                losers.has_had_its_cut(&it.id, lane).is_none() && !self.deferrals.needs_lender(&it.id)
+            }
+            // Beside other groups, a busy wallet always has such a lender, and its losers would hear slots late.
+            Stop::Depends(..) => round.whole.is_some() && cx.network.builders.len() == 1,
+            Stop::Unready => false,
+        };
+        let mut doubtful = Lenders::default();
+        rest().filter(is_doubtful).for_each(|(it, _)| doubtful.add(first_turn(it.turn), &it.bundle.bundle));
+        self.deferrals.grant_in_doubt(time, &short, &doubtful);
+    }
+
     /// Judges, parks or keeps for the next round each bundle of the `round` that its `simulation` has not linked.
     pub(super) fn sort_the_rest(
         &mut self,
@@ -77,18 +116,8 @@ impl Slot {
         round: &Round,
         simulation: &mut Simulation,
     ) {
+        self.defer_borrowers(world.cx, rounds, round, simulation);
         let (Round { draft, .. }, Rounds { line, losers, shares, is_contended, .. }) = (round, rounds);
-        // No bundle fails for lack of what another brings, if that one only needs another round.
-        let short = simulation.short(draft);
-        // After a whole round the next is a slot away, so only those count that a silent ledger has kept out.
-        let is_delayed = |(it, stop): &(&Drafted, Stop)| match round.whole {
-            Some(_) => !it.is_known(&draft.lanes),
-            None => !matches!(stop, Stop::Fails(_)),
-        };
-        let delayed = simulation.rest(draft).filter(is_delayed).map(|(it, _)| &it.bundle);
-        let delayed = delayed.chain(line.unstaged(world.cx)).take_while(|_| !short.is_empty());
-        let credits: HashSet<_> = delayed.flat_map(|it| credited(&it.bundle)).collect();
-        self.deferrals.grant(round.slot, &short, |it| credits.contains(it) || line.awaits_credit(it));
         // A second group that is only announced has no links, and other rounds go on meanwhile.
         if round.whole.is_some() && world.cx.network.builders.len() > 1 {
             simulation.give_up_on_spent_credits(draft);
@@ -109,17 +138,26 @@ impl Slot {
             }
             match stop {
                 _ if world.cx.core().turn(id).is_none() => {}
-                Stop::Fails(lane) if !self.deferrals.has(id) => {
-                    let (ledger, base) = (lane.copy.ledger, lane.copy.base().expect("it has answered"));
-                    let has_had_its_cut = losers.has_had_its_cut(id, ledger, base.height);
-                    // While it waits for the cut, other bundles may bring what it lacks, or take what the singles bring.
-                    helped_weight += if has_had_its_cut == Some(false) { bundle.weight() } else { 0 };
-                    if has_had_its_cut != Some(false) || helped_weight <= MAX_RETRIED_WEIGHT {
-                        failing.entry((ledger, has_had_its_cut == Some(true))).or_default().push(*id);
+                Stop::Fails(lane) => match self.deferrals.of(id) {
+                    None => {
+                        let (ledger, has_had_its_cut) = (lane.copy.ledger, losers.has_had_its_cut(id, lane));
+                        // While it waits for the cut, other bundles may bring what it lacks, or take what the singles bring.
+                        helped_weight += if has_had_its_cut == Some(false) { bundle.weight() } else { 0 };
+                        if has_had_its_cut != Some(false) || helped_weight <= MAX_RETRIED_WEIGHT {
+                            let moment =
+                                if has_had_its_cut == Some(true) { Moment::AfterCut } else { Moment::Now };
+                            failing.entry((ledger, moment)).or_default().push(*id);
+                        }
+                        line.park(world.cx, Until::Cut(ledger), *turn, bundle);
                     }
-                    line.park(Until::Cut(ledger), *turn, bundle);
-                }
-                Stop::Unready | Stop::Fails(_) => line.retry(world.cx, id),
+                    Some(Deferral::Doubts) => {
+                        failing.entry((lane.copy.ledger, Moment::Probe)).or_default().push(*id);
+                        line.retry(world.cx, id);
+                    }
+                    Some(Deferral::Waits) => line.retry(world.cx, id),
+                    Some(Deferral::WaitsLong) => line.park(world.cx, Until::Slot, *turn, bundle),
+                },
+                Stop::Unready => line.retry(world.cx, id),
                 Stop::Depends(..) if round.whole.is_some() => line.retry(world.cx, id),
                 Stop::Depends(lane, signer) => {
                     let count = retried_of.entry((lane.copy.ledger, signer)).or_default();
@@ -133,15 +171,15 @@ impl Slot {
                         losers.blocked.entry(lane.copy.ledger).or_default().push(*id);
                         line.retry(world.cx, id);
                     } else {
-                        line.park(Until::Review, *turn, bundle);
+                        line.park(world.cx, Until::Review, *turn, bundle);
                     }
                 }
             }
         }
         *is_contended = retried_weight * CONTENDED_PART > draft.weight;
         // Only a ledger's leader has read the round's state, so none fails on that alone.
-        for ((ledger, has_had_its_cut), ids) in failing {
-            losers.judge(world, ledger, ids, if has_had_its_cut { Moment::AfterCut } else { Moment::Now });
+        for ((ledger, moment), ids) in failing {
+            losers.judge(world, ledger, ids, moment);
         }
         losers.blocked.values_mut().for_each(|ids| ids.retain(|id| !self.deferrals.has(id)));
 
@@ -171,9 +209,13 @@ impl Slot {
         recheck: Recheck,
         response: Response,
     ) {
-        let are_parked = recheck.moment.follows_simulation();
+        let (are_parked, is_probe) = (recheck.moment.follows_simulation(), recheck.moment == Moment::Probe);
         let Judged { failed, helped, others, height } = recheck.judge(world.cx, ledger, response);
-        self.failures.fail(world.cx, world.ledgers, failed);
+        if is_probe {
+            failed.iter().for_each(|part| self.deferrals.note_needs_lender(&part.id));
+        } else {
+            self.failures.fail(world.cx, world.ledgers, failed);
+        }
         let rounds = &mut self.rounds;
         for &id in &helped {
             let before = rounds.losers.helped.entry(id).or_insert((ledger, height));

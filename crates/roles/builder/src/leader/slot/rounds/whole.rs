@@ -18,6 +18,7 @@ use sb_protocol::{BundleId, Name, Timing};
 use super::{
     super::{
         Slot, World,
+        deferrals::drop_borrowers,
         draft::{Draft, Drafted, Lane},
         recheck::Moment,
         simulation::Simulation,
@@ -325,7 +326,10 @@ impl Slot {
         let mut ids = self.held.take_blocked_on(ledger);
         ids.retain(|id| !self.deferrals.has(id));
         // What another group's bundles got first may be gone for good, too.
-        ids.extend(vetoed);
+        let pending = |id| Some((id, &world.cx.core().bundle(&id)?.bundle));
+        let mut vetoed = Vec::from_iter(vetoed.into_iter().filter_map(pending));
+        drop_borrowers(&mut vetoed);
+        ids.extend(vetoed.into_iter().map(|(id, _)| id));
         self.judge(world, ledger, ids, Moment::Sealed);
     }
 }

@@ -1,0 +1,124 @@
+//! A bundle waits for what is saved and may fund it.
+
+use sb_protocol::{BundleId, Failure, Reason, Status, Step};
+use sb_sim::Story;
+
+use super::{PROMPT_MS, Scene};
+use crate::{CASH, FEES, SHOP, TICKETS, buy_seats, chance::tell_each};
+
+const NO_CASH: Status =
+    Status::Failed(Failure { reason: Reason::InsufficientFunds, step: Some(1), ledger: Some(CASH) });
+/// Users from this number on have no money.
+const STRANGER: u64 = 100;
+
+impl Scene {
+    /// Has `from` pay `to`, in a single or beside these `other` steps, and waits until that is saved.
+    fn save_hop(&mut self, from: u64, to: u64, other: Vec<Step>) -> BundleId {
+        let [payer, payee, sponsor] = [from, to, 7].map(Story::user);
+        let steps = [vec![Step::transfer(CASH, payer.address(), payee.address(), 5)], other].concat();
+        let is_sponsored = steps.len() > 1;
+        let mut signed = self.story.sign(&payer, 60, steps);
+        if is_sponsored {
+            signed.signatures.extend(sponsor.sign(signed.bundle.clone()).signatures);
+        }
+        let id = self.auditor.send(&mut self.story, signed);
+        self.sent.push(id);
+        id
+    }
+
+    /// Passes money from `first` along strangers. Each hop is a single (`s`) or a bundle (`b`).
+    fn save_chain(&mut self, first: u64, shape: &str) -> Vec<BundleId> {
+        let hop = |(place, kind)| {
+            let from = if place == 0 { first } else { STRANGER + place };
+            self.save_hop(from, STRANGER + place + 1, if kind == 'b' { fee() } else { Vec::new() })
+        };
+        (0..).zip(shape.chars()).map(hop).collect()
+    }
+}
+
+fn fee() -> Vec<Step> {
+    vec![Step::transfer(FEES, Story::user(7).address(), SHOP, 1)]
+}
+
+#[test]
+fn a_chain_of_singles_and_bundles_lands_whenever_in_a_slot_it_is_saved() {
+    let shapes = ["sbb", "sbbbb", "ssbb", "bsb", "bbsbb"];
+    tell_each(shapes.into_iter().flat_map(|it| [(it, 100), (it, 435), (it, 700)]), |(shape, age_ms)| {
+        let mut scene = Scene::new(age_ms);
+        scene.story.wait_until_slot_age(age_ms);
+        scene.save_chain(1, shape).into_iter().for_each(|id| _ = scene.applied_within(id, 1200));
+        scene.audit();
+    });
+}
+
+/// The ledger first tries the single for another loser, before the bundle that funds it has been saved.
+#[test]
+fn a_bundle_waits_for_a_single_that_was_foreseen_without_its_funds() {
+    let mut scene = Scene::new(0);
+    let single = scene.save_hop(STRANGER, STRANGER + 1, Vec::new());
+    let loser = scene.save_hop(STRANGER + 5, 1, fee());
+    assert_eq!(scene.outcome_within(loser, PROMPT_MS), NO_CASH);
+    let gift = scene.save_hop(1, STRANGER, fee());
+    scene.applied_within(gift, PROMPT_MS);
+    let last = scene.save_hop(STRANGER + 1, 1, fee());
+    [single, last].into_iter().for_each(|id| _ = scene.applied_within(id, 1200));
+    scene.audit();
+}
+
+#[test]
+fn a_bundle_waits_for_its_lender_through_a_long_pause_of_a_third_ledger() {
+    let mut scene = Scene::new(0);
+    let paused = scene.story.members(TICKETS);
+    paused.iter().for_each(|&id| scene.story.freeze(id, true));
+    let mut seat = buy_seats(Story::user(7).address(), FEES, 1, 1);
+    seat[1].payment += 1;
+    let lender = scene.save_hop(1, STRANGER, seat);
+    let borrowers = [0, 1].map(|place| scene.save_hop(STRANGER + place, STRANGER + place + 1, fee()));
+    let loser = scene.save_hop(STRANGER + 5, 1, fee());
+    assert_eq!(scene.outcome_within(loser, 1000), NO_CASH);
+    scene.story.wait_ms(12_000);
+    paused.iter().for_each(|&id| scene.story.freeze(id, false));
+    scene.applied_within(lender, 5000);
+    borrowers.into_iter().for_each(|id| _ = scene.applied_within(id, 1200));
+    scene.audit();
+}
+
+/// Its last bundle pays the first one's payer, so each has a lender.
+#[test]
+fn a_ring_of_bundles_without_money_fails_in_a_few_rounds() {
+    let mut scene = Scene::new(0);
+    let builders = scene.story.members(crate::BUILDER);
+    scene
+        .story
+        .lose(move |_, from, _, message| builders.contains(&from) && crate::messages::is_read(message));
+    let mut ring = scene.save_chain(STRANGER, &"b".repeat(20));
+    ring.push(scene.save_hop(STRANGER + 20, STRANGER, fee()));
+    scene.story.heal();
+    assert_eq!(scene.outcome_within(ring[0], 2000), NO_CASH);
+    ring.into_iter().for_each(|id| assert_eq!(scene.outcome_within(id, PROMPT_MS), NO_CASH));
+    scene.audit();
+}
+
+/// The ledger hears of the gift's decision only after the single's time at the cut is up.
+// Known issue 705: a bundle waits for one cut at most.
+#[test]
+#[should_panic(expected = "the last hop has failed")]
+fn a_bundle_waits_for_a_single_that_waits_through_a_cut() {
+    let mut scene = Scene::new(0);
+    let cut_ms = scene.story.now_ms() + 900;
+    scene.story.lose(move |now_ms, _, to, message| {
+        to.group == CASH && crate::messages::is_certificate(message) && now_ms < cut_ms + 400
+    });
+    scene.story.wait_until_slot_age(750);
+    let chain = scene.save_chain(STRANGER, "sb");
+    scene.story.wait_until_slot_age(900);
+    let gift = scene.save_hop(1, STRANGER, fee());
+    scene.applied_within(gift, PROMPT_MS);
+    // Otherwise its complaints would bring the ledger a new leader, and the single more time.
+    let builders = scene.story.members(crate::BUILDER);
+    builders.iter().for_each(|&id| scene.story.freeze(id, true));
+    scene.story.wait_until_slot_age(400);
+    builders.iter().for_each(|&id| scene.story.freeze(id, false));
+    scene.applied_within(chain[0], 2000);
+    assert_ne!(scene.outcome_within(chain[1], 2000), NO_CASH, "the last hop has failed");
+}

@@ -1,0 +1,48 @@
+# A transaction failed for funds that a saved one was about to bring
+
+Found by: an independent test of known issues 705, 23 and 703, on real processes.
+
+| case | how it showed | cause |
+| --- | --- | --- |
+| single, bundle, bundle | The last failed in 58 of 60 chains. Release 0.3.0 failed none. | A lender that seemed to fail kept no borrower waiting, although it only waited for the cut. |
+| bundle, single, bundle | The last failed in 29 of 60. | The ledger foresees each single once. One that lacked its funds just then counted as no help. |
+| a lender on a paused ledger | The borrower failed after five slots. | The wait had a fixed length. |
+| a lender that is put off, or often void | The borrower failed. | Only lenders that waited for a down ledger counted. |
+| a single just after `admin lead` | It failed as `held` in 10 of 10 tries, with over 1.5 s left. | For a whole slot, a new leader gave deferred singles no time, since some might have been sent again. |
+
+## Fix
+
+**A bundle waits while a lender is pending.** Every parked bundle counts as a lender, as does each that is left for the next round, or waits for a cut. Only a lender that was saved when the borrower began to wait counts. That ends each wait without a count of slots, even on an account that is paid all the time.
+
+**A lender that seems to fail counts until its ledger has been asked.** Its borrowers are asked about in the same round, by a look that fails nothing. In the next round, each is known either to be helped by a single or to need its lender. So a hopeless chain or ring fails in two rounds.
+
+**A saved single that lacks funds is foreseen as if it had them.** What it would credit or write counts as unknown until the cut.
+
+**A new leader goes by each deferred single's age.** One that was saved in the leader's first 20 ms is taken to have waited through an election before. The wait begins when the leader took over, if that is after the slot's start.
+
+All of this is a leader's choice, so it holds in format 11.
+
+## Not chosen
+
+- Counting every earlier pending lender, even one that fails. It needs no extra look, but a hopeless chain of 30 takes 30 rounds, or 30 slots without rounds.
+- One round of grace for each borrower. That fails a chain in which a hopeless bundle comes before one that a single tops up.
+- An index of the credits of all pending bundles. Every bundle would pay for it, where now only parked ones do.
+- Ordering lenders by their present turns. That was tried, and broke the chain behind a ledger that misses votes, whose bundles go to the back of the line.
+- Never chaining a bundle again after three void lenders, as before. Without rounds, a chain that had outlasted its late ledger then landed one bundle in each slot.
+- Doubting failing lenders without rounds too. With three groups and busy wallets, 86 bundles were still pending two slots later, where the test allows 50. There the cut has already run the earlier singles.
+- Taking a single's true age from its gateway. That leaves out the time without a leader.
+
+## Tests
+
+The stories in `rounds/funding.rs`, and `a_new_leader_lets_a_single_wait_for_the_round_that_funds_it`. Three expected failures now pass: `a_chain_outlasts_a_ledger_that_is_late_for_twelve_slots`, `without_rounds_a_chain_outlasts_a_ledger_that_is_late_for_four_slots` and `a_chain_outlasts_blocks_that_are_too_small_for_its_lenders`.
+
+Three tests demanded that a borrower fails while its lender is pending, which is the bug itself. Until the pause ends, a lender that never comes looks like one that does. They now demand that it waits until the lender has ended, and then fails. A fourth demanded that a new leader fails a deferred single at once, and now gives it the usual 300 ms.
+
+## Cost
+
+A stranger can keep a bundle without funds pending, by naming its account in a bundle for a down ledger. It may then end as `expired`. Such waits are bounded by weight. After five slots they have a bound of their own, and are tried once in a slot, so they take nothing from new chains.
+
+## What is left
+
+A bundle waits for one cut at most, so it fails if the single that funds it waits through that cut (`a_bundle_waits_for_a_single_that_waits_through_a_cut`, an expected failure). The builder is not told how old the helping single is.
+A single does not wait for a bundle that no round has offered by the cut, as in all earlier releases. The EVM ledger's guess at which singles may help is unchanged.
