@@ -14,7 +14,7 @@
 //!   places is offered, as new leaders may, and a ledger logs any of them in any order.
 //!
 //! What must hold is listed in [`Promise`]. [`rejoin`] is a second model, of one group whose disks fail.
-//! [`rounds`] is a third, of a design that the nodes do not have yet.
+//! [`rounds`] is a third, of the rounds of formats 11 and 12.
 
 mod builder;
 mod group;

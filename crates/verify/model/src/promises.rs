@@ -36,6 +36,10 @@ pub enum Promise {
     Prompt,
     /// A link's last certificate lists each id that was offered, as committed or as void and never as both.
     LiesAreProvable,
+    /// A group's links end in the order of their numbers. Its history, and what it prunes, rest on that.
+    InOrder,
+    /// A bundle ends while a ledger that it does not touch is frozen, with no need of a deadline.
+    NoWaiting,
 }
 
 /// A broken promise, and a shortest way to it.

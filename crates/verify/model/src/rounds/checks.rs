@@ -5,6 +5,7 @@ use sb_execution::Verdict;
 use super::{
     Flaw, Story,
     ledger::{Block, Fate, Ledger, Place, apply},
+    reader::READ_LEDGER,
     set::Set,
     steps::{Cause, Event, Step, World},
 };
@@ -12,6 +13,22 @@ use crate::{Promise, values::Values};
 
 fn ensure(holds: bool, promise: Promise) -> Result<(), Promise> {
     holds.then_some(()).ok_or(promise)
+}
+
+/// Runs these `transactions` in order on the ledger's opening state.
+fn run_all(
+    story: &Story,
+    ledger: usize,
+    transactions: impl Iterator<Item = usize>,
+) -> Result<Values, Promise> {
+    let mut values = Values::clone(&story.sites[ledger].opening);
+    for transaction in transactions {
+        let Verdict::Yes(effects) = story.run(ledger, transaction, &values) else {
+            return Err(Promise::NoReverts);
+        };
+        apply(&mut values, &effects);
+    }
+    Ok(values)
 }
 
 impl World {
@@ -26,24 +43,42 @@ impl World {
         block.own.iter().copied().chain(parts.map(|place| place.bundle))
     }
 
-    /// What the ledger's chain comes to, with every outcome that may have been told.
-    fn replay(&self, story: &Story, ledger: usize) -> Result<Values, Promise> {
-        let mut values = Values::clone(&story.sites[ledger].opening);
-        for transaction in self.ledgers[ledger].blocks.iter().flat_map(|block| self.contents(block)) {
-            let Verdict::Yes(effects) = story.run(ledger, transaction, &values) else {
-                return Err(Promise::NoReverts);
-            };
-            apply(&mut values, &effects);
-        }
-        Ok(values)
+    /// The transactions of all its blocks.
+    fn chain<'a>(&'a self, own: &'a Ledger) -> impl Iterator<Item = usize> {
+        own.blocks.iter().flat_map(|block| self.contents(block))
     }
 
-    /// Whether the bundle's part fails on the chain as it is, and also after the saved singles.
+    /// What the ledger's chain comes to, with every outcome that may have been told.
+    fn replay(&self, story: &Story, ledger: usize) -> Result<Values, Promise> {
+        let own = &self.ledgers[ledger];
+        run_all(story, ledger, self.chain(own).chain(own.early_singles()))
+    }
+
+    /// An `answer` must be of a point of the chain, no earlier than where the ledger was `then`, when the read came.
+    pub(super) fn check_answer(&self, story: &Story, then: &Ledger, answer: &Values) -> Result<(), Promise> {
+        let chain = Vec::from_iter(self.chain(&self.ledgers[READ_LEDGER]));
+        let is_answer = |length: usize| {
+            let early = then.early_singles().filter(|single| !chain[..length].contains(single));
+            run_all(story, READ_LEDGER, chain[..length].iter().copied().chain(early)).as_ref() == Ok(answer)
+        };
+        ensure((self.chain(then).count()..=chain.len()).any(is_answer), Promise::NoReaderSeesHalf)
+    }
+
+    /// Whether the bundle's part would succeed after that of a bundle which is undecided in a round.
+    fn has_hope_in_rounds(&self, story: &Story, ledger: usize, bundle: usize) -> bool {
+        let payers = self.builder.undecided() & story.sites[ledger].parts;
+        payers.iter().any(|payer| {
+            run_all(story, ledger, self.chain(&self.ledgers[ledger]).chain([payer, bundle])).is_ok()
+        })
+    }
+
+    /// Whether the bundle's part fails on the chain as it is, and also after the early and the saved singles.
     fn is_hopeless(&self, story: &Story, ledger: usize, bundle: usize) -> Result<bool, Promise> {
-        let mut values = self.replay(story, ledger)?;
+        let own = &self.ledgers[ledger];
+        let mut values = run_all(story, ledger, self.chain(own))?;
         let fails = |values: &Values| matches!(story.run(ledger, bundle, values), Verdict::No(_));
         let fails_now = fails(&values);
-        for single in self.ledgers[ledger].saved.iter() {
+        for single in own.early_singles().chain(own.saved.iter()) {
             if let Verdict::Yes(effects) = story.run(ledger, single, &values) {
                 apply(&mut values, &effects);
             }
@@ -69,6 +104,7 @@ impl World {
         let commits: usize = builder.rounds.iter().map(|round| round.committed.iter().count()).sum();
         ensure(commits == builder.committed().iter().count(), Promise::Once)?;
         ensure(!landed.meets(failed), Promise::ForwardOnly)?;
+        ensure(builder.links.is_sorted_by_key(|link| link.end.is_none()), Promise::InOrder)?;
         for (number, link) in builder.links.iter().enumerate() {
             let Some(end) = link.end else { continue };
             let decided = Set::from_iter(builder.rounds_of(number).map(|round| round.committed | round.void));
@@ -108,6 +144,10 @@ impl World {
         ensure((before.0 - after.0).is_empty() && (before.1 - after.1).is_empty(), Promise::ForwardOnly)?;
         if let Event::BuilderReadsFailure { ledger, bundle } = step.event {
             ensure(self.is_hopeless(story, ledger, bundle)?, Promise::HonestFailure)?;
+            ensure(
+                !story.overlaps || !self.has_hope_in_rounds(story, ledger, bundle),
+                Promise::HonestFailure,
+            )?;
         }
         for (ledger, (old, new)) in self.ledgers.iter().zip(&next.ledgers).enumerate() {
             ensure(

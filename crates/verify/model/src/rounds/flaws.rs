@@ -69,4 +69,44 @@ pub enum Flaw {
     LinkFollowsTheSlot,
     /// A block takes rounds of a second link.
     SecondLinkInBlock,
+
+    // The rest are for rounds that overlap. Most are what the code of format 11 would do if it were left as it is.
+    /// A round begins only when the last is decided.
+    OneRoundAtATime,
+    /// A link opens only when the last has ended.
+    LinkWaitsForLastEnd,
+    /// A ledger gets a round's decision only once all its parts there are decided.
+    NoInstalments,
+    /// A ledger takes any round but the one on which it last voted.
+    OvertakenRoundTaken,
+    /// The builder takes a vote to show that its ledger has settled all earlier rounds.
+    VoteShowsEarlierSettled,
+    /// `End` lists an id as void if the last round to be wholly decided has it as void.
+    EndGoesByLastDecided,
+    /// A round that is wholly decided is added to the newest link.
+    RoundAddedToNewestLink,
+    /// A link ends once its newest round is decided.
+    EndOnceNewestIsDecided,
+    /// A link ends before an earlier one.
+    EndOutOfOrder,
+    /// A new leader carries on only with the newest open round.
+    NewLeaderResumesNewestOnly,
+    /// A link without rounds opens while one of rounds has not ended.
+    WholeLinkBesideRounds,
+    /// A link of rounds opens while one without is undecided.
+    RoundsBesideWholeLink,
+    /// A chained bundle is committed by its own votes alone.
+    CommitBeforeLender,
+    /// A ledger lends the credits of earlier rounds that are still open.
+    LendAcrossRounds,
+    /// An early single runs as if only the newest round had open parts.
+    EarlySingleSeesNewestRoundOnly,
+    /// A part is held as if no single had run early.
+    PartIgnoresEarlySingles,
+    /// A bundle fails for lack of what a bundle brings that its ledger has yet to hold.
+    FailBeforeOpenRoundsCredit,
+    /// A read that has waited for the parts that were open when it came shows all that has landed since.
+    ReadShowsLaterRounds,
+    /// Such a read counts a void part because its bundle has landed in a later round.
+    ReadGoesByIds,
 }

@@ -1,7 +1,8 @@
 //! An exhaustive check of **rounds**, which split a slot's link into pieces that are each voted, decided and settled.
 //!
-//! The nodes have no rounds yet, so the ledger and the builder here are the specification, and
-//! `journal/rounds-in-the-model.md` has it in words. Transactions run on the real rules and holds of `sb_execution`.
+//! The ledger and the builder here are the specification, and `journal/rounds-in-the-model.md` has it in words.
+//! In format 11 one round is open at a time. In format 12 rounds and links [overlap](Story::overlapping), as
+//! `journal/rounds-that-do-not-wait.md` says. Transactions run on the real rules and holds of `sb_execution`.
 //!
 //! - **Groups** are their logs. Any may stop at any moment, and each ends its slot whenever it likes.
 //! - **Messages** are not stored. Whatever a group's log has ever allowed it to send may arrive at any later time,
@@ -14,6 +15,7 @@ mod builder;
 mod checks;
 mod flaws;
 mod ledger;
+mod reader;
 mod search;
 mod set;
 mod steps;
@@ -21,4 +23,4 @@ mod story;
 
 pub use flaws::Flaw;
 pub use search::{Explored, check};
-pub use story::Story;
+pub use story::{Mode, Story};

@@ -6,13 +6,15 @@ use indexmap::IndexMap;
 
 use super::{
     Story,
-    steps::{Cause, Event, World},
+    steps::{Cause, Event, Step, World},
     story::Bounds,
 };
 use crate::{Promise, Violation};
 
 /// A healthy slot that takes more steps than this goes round in circles.
 const MOST_STEPS_IN_A_SLOT: usize = 100;
+/// How many more rounds the bundles get that must not wait for a frozen ledger.
+const SPARE_ROUNDS: usize = 3;
 
 /// What a search that broke no promise has covered.
 #[derive(Debug, Default)]
@@ -59,6 +61,9 @@ impl Search<'_> {
             let ending = self.finish(world.clone())?;
             self.explored.endings.insert(ending);
         }
+        if let Some(frozen) = story.laggard {
+            self.finish_without(world.clone(), frozen)?;
+        }
         self.explored.steps += steps.len();
         for step in steps {
             world.check_step(story, &step).map_err(|broken| (broken, vec![step.event]))?;
@@ -94,6 +99,30 @@ impl Search<'_> {
             () => '.',
         };
         Ok((0..story.transactions()).map(letter).collect())
+    }
+
+    /// Runs a healthy network in which the ledger `frozen` does nothing and no deadline passes. Each bundle that has no
+    /// part on that ledger must end.
+    fn finish_without(&self, mut world: World, frozen: usize) -> Result<(), Broken> {
+        let (story, mut events) = (self.story, Vec::new());
+        let others = story.bundles() - story.sites[frozen].parts;
+        let bounds =
+            Bounds { blocks: story.bounds.blocks + 1, rounds: world.builder.rounds.len() + SPARE_ROUNDS };
+        while world.builder.pending(story).meets(others) {
+            // Slots pass only when nothing else can happen, and for the ledger that is behind first.
+            let order = |step: &Step| match step.event {
+                Event::LedgerCuts { ledger, .. } => (Some(world.ledgers[ledger].height()), step.event),
+                event => (None, event),
+            };
+            let steps = world.steps(story, bounds).into_iter();
+            let step = steps
+                .filter(|it| it.cause == Cause::Owed && !it.event.needs(story, frozen))
+                .min_by_key(order);
+            let Some(step) = step else { return Err((Promise::NoWaiting, events)) };
+            events.push(step.event);
+            world = step.next.map_err(|it| (it, events.clone()))?;
+        }
+        Ok(())
     }
 
     fn violation(&self, state: usize, (promise, last): Broken) -> Violation {

@@ -3,9 +3,10 @@
 use std::rc::Rc;
 
 use super::{
-    Flaw, Story,
+    Flaw, Mode, Story,
     builder::Builder,
     ledger::{Ledger, Vote},
+    reader::{self, READ_LEDGER, Read},
     set::Set,
     story::Bounds,
 };
@@ -15,6 +16,7 @@ use crate::{Promise, scenario::Stance};
 pub(super) struct World {
     pub(super) builder: Rc<Builder>,
     pub(super) ledgers: Vec<Rc<Ledger>>,
+    read: Read,
 }
 
 /// One entry of one log, or a change in a leader's memory. A healthy network takes the earliest that it can.
@@ -48,6 +50,7 @@ pub(super) enum Event {
     },
     BuilderOpensRound {
         bundles: Set,
+        mode: Mode,
     },
     BuilderEnds,
     BuilderForgets {
@@ -55,6 +58,7 @@ pub(super) enum Event {
     },
     LedgerCuts {
         ledger: usize,
+        mode: Mode,
     },
     BuilderGivesUp {
         round: usize,
@@ -66,17 +70,24 @@ pub(super) enum Event {
         ledger: usize,
         single: usize,
     },
+    LedgerRunsEarly {
+        ledger: usize,
+        single: usize,
+    },
     BuilderChangesLeader,
     LedgerChangesLeader {
         ledger: usize,
     },
+    ReadComes,
+    ReadIsAnswered,
 }
 
 impl Event {
     /// Whether it can happen while the ledger `own` hears nobody, or nobody but the builder.
     pub(super) fn needs_only(self, own: usize, with_builder: bool) -> bool {
         match self {
-            Self::LedgerCuts { ledger }
+            Self::LedgerCuts { ledger, .. }
+            | Self::LedgerRunsEarly { ledger, .. }
             | Self::LedgerFailsWaiting { ledger }
             | Self::LedgerSaves { ledger, .. }
             | Self::LedgerChangesLeader { ledger } => ledger == own,
@@ -89,7 +100,22 @@ impl Event {
             | Self::BuilderEnds
             | Self::BuilderGivesUp { .. }
             | Self::BuilderChangesLeader => with_builder,
-            Self::BuilderOpensRound { .. } | Self::BuilderForgets { .. } => false,
+            Self::BuilderOpensRound { .. }
+            | Self::BuilderForgets { .. }
+            | Self::ReadComes
+            | Self::ReadIsAnswered => false,
+        }
+    }
+
+    /// Whether it cannot happen while `ledger` is frozen.
+    pub(super) fn needs(self, story: &Story, ledger: usize) -> bool {
+        match self {
+            Self::BuilderOpensRound { bundles, .. } => story.ledgers_of(bundles).has(ledger),
+            Self::BuilderFails { .. }
+            | Self::BuilderEnds
+            | Self::BuilderGivesUp { .. }
+            | Self::BuilderChangesLeader => false,
+            _ => self.needs_only(ledger, true),
         }
     }
 }
@@ -128,7 +154,7 @@ struct Steps<'a> {
 impl World {
     pub(super) fn new(story: &Story) -> Self {
         let ledgers = (0..story.sites.len()).map(|site| Rc::new(Ledger::new(story, site))).collect();
-        Self { builder: Rc::default(), ledgers }
+        Self { builder: Rc::default(), ledgers, read: Read::ToCome }
     }
 
     pub(super) fn steps(&self, story: &Story, bounds: Bounds) -> Vec<Step> {
@@ -139,6 +165,7 @@ impl World {
             steps.messages_for(ledger);
             steps.answers_of(ledger);
         }
+        steps.of_reader();
         steps.found
     }
 }
@@ -151,7 +178,7 @@ fn changed<T: Clone>(old: &T, change: impl FnOnce(&mut T)) -> Option<T> {
 
 impl Steps<'_> {
     fn builder(&mut self, event: Event, cause: Cause, next: Option<Builder>) {
-        let world = |next| World { builder: Rc::new(next), ledgers: self.world.ledgers.clone() };
+        let world = |next| World { builder: Rc::new(next), ..self.world.clone() };
         self.found.extend(next.map(|next| Step { event, cause, next: Ok(world(next)) }));
     }
 
@@ -160,18 +187,47 @@ impl Steps<'_> {
         self.found.extend(world.map(|world| Step { event, cause, next: Ok(world) }));
     }
 
+    /// Those that a new link or block may have. A healthy network has rounds.
+    fn modes(&self) -> impl Iterator<Item = (Mode, Cause)> + use<> {
+        let whole = self.story.first_mode.map(|_| (Mode::Whole, Cause::Chance));
+        [(Mode::Rounds, Cause::Owed)].into_iter().chain(whole)
+    }
+
+    fn of_reader(&mut self) {
+        let (story, world, own) = (self.story, self.world, &self.world.ledgers[READ_LEDGER]);
+        let with = |read| World { read, ..world.clone() };
+        match &world.read {
+            Read::ToCome if story.has_reader && own.has_base(story) => {
+                let next = Ok(with(Read::Waiting(own.clone())));
+                self.found.push(Step { event: Event::ReadComes, cause: Cause::Chance, next });
+            }
+            Read::Waiting(then) => self.found.extend(reader::answer(story, then, own).map(|answer| {
+                let next = world.check_answer(story, then, &answer).map(|()| with(Read::Answered));
+                Step { event: Event::ReadIsAnswered, cause: Cause::Owed, next }
+            })),
+            Read::ToCome | Read::Answered => {}
+        }
+    }
+
     fn of_builder(&mut self) {
         let (story, builder) = (self.story, &*self.world.builder);
         let may_open = builder.rounds.len() < self.bounds.rounds;
         for bundles in builder.pending(story).subsets().filter(|_| may_open) {
-            self.builder(Event::BuilderOpensRound { bundles }, Cause::Owed, self.open_round(bundles));
+            for (mode, cause) in self.modes() {
+                self.builder(
+                    Event::BuilderOpensRound { bundles, mode },
+                    cause,
+                    self.open_round(bundles, mode),
+                );
+            }
         }
-        for round in (0..builder.rounds.len()).filter(|&round| !builder.rounds[round].undecided().is_empty())
+        for round in (builder.first_resumed..builder.rounds.len())
+            .filter(|&round| !builder.rounds[round].undecided().is_empty())
         {
             self.builder(
                 Event::BuilderGivesUp { round },
                 Cause::Deadline,
-                changed(builder, |it| it.close(round)),
+                changed(builder, |it| it.close(story, round)),
             );
         }
         for bundle in builder.losers.iter() {
@@ -191,7 +247,7 @@ impl Steps<'_> {
     }
 
     /// A read that is out of date is the same as one after which its ledger moves on. So this one is fresh.
-    fn open_round(&self, bundles: Set) -> Option<Builder> {
+    fn open_round(&self, bundles: Set, mode: Mode) -> Option<Builder> {
         let (story, mut heights, mut slot) = (self.story, [None; 3], None);
         for ledger in story.ledgers_of(bundles).iter() {
             let (own, height) = (&self.world.ledgers[ledger], self.world.ledgers[ledger].height());
@@ -201,7 +257,7 @@ impl Steps<'_> {
             }
             heights[ledger] = Some(height);
         }
-        self.world.builder.open(story, bundles, slot?, heights)
+        self.world.builder.open(story, bundles, (slot?, mode), heights)
     }
 
     /// Whether the link has ended, and each ledger that it was offered to has sealed, and does not list it.
@@ -218,11 +274,20 @@ impl Steps<'_> {
     fn of_ledger(&mut self, ledger: usize) {
         let (story, own) = (self.story, &*self.world.ledgers[ledger]);
         if own.height() < self.bounds.blocks {
-            self.ledger(ledger, Event::LedgerCuts { ledger }, Cause::Owed, own.cut(story));
+            let takes_links = own.height() + 1 < self.bounds.blocks;
+            for (mode, cause) in self.modes().filter(|&(mode, _)| takes_links || mode == Mode::Rounds) {
+                self.ledger(ledger, Event::LedgerCuts { ledger, mode }, cause, own.cut(story, mode));
+            }
             let sent = own.saved | own.waiting | own.failed | own.landed_singles();
             for single in (story.sites[ledger].singles - sent).iter() {
                 let next = changed(own, |it| it.saved |= Set::of(single));
                 self.ledger(ledger, Event::LedgerSaves { ledger, single }, Cause::Chance, next);
+                self.ledger(
+                    ledger,
+                    Event::LedgerRunsEarly { ledger, single },
+                    Cause::Chance,
+                    own.run_early(story, single),
+                );
             }
         }
         if !own.waiting.is_empty() {
@@ -233,14 +298,16 @@ impl Steps<'_> {
         self.ledger(ledger, Event::LedgerChangesLeader { ledger }, Cause::Chance, next);
     }
 
-    /// The builder repeats the open round's offers. It repeats the decisions of a link that a ledger lists, or once
+    /// The builder repeats the open rounds' offers. It repeats the decisions of a link that a ledger lists, or once
     /// the link has ended only its `End`. Anything else is a late copy.
     fn messages_for(&mut self, ledger: usize) {
         let (story, builder, own) = (self.story, &*self.world.builder, &*self.world.ledgers[ledger]);
         let site = &story.sites[ledger];
         for (round, offered) in builder.rounds.iter().enumerate().filter(|it| it.1.bundles.meets(site.parts))
         {
-            if own.has_base(story) && own.has_room_for(story, round, offered) {
+            if own.has_base(story)
+                && own.has_room_for(story, round, offered, builder.links[offered.link].mode)
+            {
                 let stances = [Stance::AsOffered].into_iter().chain(site.stances.iter().copied());
                 for (stance, policy) in stances.enumerate() {
                     let is_awaited = offered.undecided().meets(site.parts)
@@ -257,7 +324,8 @@ impl Steps<'_> {
                 ledger,
                 Event::LedgerSettles { ledger, round },
                 cause,
-                own.settle(story, round, offered),
+                own.settle(story, round, offered)
+                    .filter(|_| !(story.has(Flaw::NoInstalments) && offered.undecided().meets(site.parts))),
             );
         }
         for (height, block) in own.blocks.iter().enumerate().filter(|(_, block)| !block.is_ended) {
@@ -265,7 +333,15 @@ impl Steps<'_> {
                 continue;
             };
             let mut next = self.world.clone();
-            let heard = Rc::make_mut(&mut next.ledgers[ledger]).end(story, height, end);
+            let hearer = Rc::make_mut(&mut next.ledgers[ledger]);
+            // The end comes with the decisions that the ledger's votes say it may lack.
+            let lacking = builder.rounds.iter().enumerate().skip(builder.links[link].oldest_open[ledger]);
+            for (number, round) in lacking.filter(|(_, round)| story.overlaps && round.link == link) {
+                if let Some(settled) = hearer.settle(story, number, round) {
+                    *hearer = settled;
+                }
+            }
+            let heard = hearer.end(story, height, end);
             self.found.push(Step {
                 event: Event::LedgerHearsEnd { ledger, link },
                 cause: Cause::owed_if(!builder.links[link].is_forgotten && own.lists(story, link)),
@@ -275,23 +351,32 @@ impl Steps<'_> {
     }
 
     /// A ledger answers an offer with its vote, however often it is asked, or else says that it has missed the round.
+    /// Where rounds overlap it may say that of a round that it holds, and the vote itself may still arrive.
     fn answers_of(&mut self, ledger: usize) {
         let (story, builder, own) = (self.story, &*self.world.builder, &*self.world.ledgers[ledger]);
         let parts = story.sites[ledger].parts;
-        for (round, offered) in builder.rounds.iter().enumerate() {
+        for (round, offered) in builder.rounds.iter().enumerate().skip(builder.first_resumed) {
             if !offered.undecided().meets(parts) || offered.heard.has(ledger) {
                 continue;
             }
-            let missed =
-                (!own.has_room_for(story, round, offered)).then(|| Vote { round, ..Vote::default() });
-            if let Some(vote) = own.last_vote.filter(|vote| vote.round == round).or(missed) {
+            let missed = (!own.has_room_for(story, round, offered, builder.links[offered.link].mode))
+                .then(|| Vote { round, ..Vote::default() });
+            let answer = own.last_vote.filter(|vote| vote.round == round).or(missed);
+            let late = own.sent_votes.iter().filter(|vote| vote.round == round);
+            for (vote, cause) in
+                answer.map(|it| (it, Cause::Owed)).into_iter().chain(late.map(|&it| (it, Cause::Chance)))
+            {
                 let event = Event::BuilderCounts { ledger, round, accepted: vote.accepted };
-                self.builder(event, Cause::Owed, changed(builder, |it| it.count(story, ledger, vote)));
+                self.builder(event, cause, changed(builder, |it| it.count(story, ledger, vote)));
             }
         }
         for bundle in (builder.pending(story) & parts).iter() {
             let is_free = !(builder.undecided() | builder.losers).has(bundle);
-            if is_free && own.has_base(story) && own.shows_failure(story, bundle) {
+            // The ledger may not hold that bundle yet, and so cannot show its credit.
+            let awaits_credit = story.overlaps
+                && !story.has(Flaw::FailBeforeOpenRoundsCredit)
+                && builder.undecided().iter().any(|payer| story.pays(ledger, payer, bundle));
+            if is_free && !awaits_credit && own.has_base(story) && own.shows_failure(story, bundle) {
                 let next = changed(builder, |it| it.losers |= Set::of(bundle));
                 self.builder(Event::BuilderReadsFailure { ledger, bundle }, Cause::Owed, next);
             }

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, sync::Arc};
 
-use sb_execution::{Footprint, Key, Rules, State, Verdict, run, run_single};
+use sb_execution::{Chained, Credits, Footprint, Key, Rules, State, Verdict, run, run_single};
 use sb_protocol::{Name, Step, Veto, Wallet, action::CLOSE_SALE};
 
 use super::{Flaw, set::Set};
@@ -43,7 +43,27 @@ pub struct Story {
     scenario: Rc<Scenario>,
     pub(super) sites: Vec<Site>,
     pub(super) bounds: Bounds,
+    /// Whether several rounds and links may be open, as in format 12.
+    pub(super) overlaps: bool,
+    pub(super) has_early_singles: bool,
+    pub(super) has_chains: bool,
+    /// Whether a client reads the first ledger.
+    pub(super) has_reader: bool,
+    /// If rounds may be switched on and off, how the first blocks are made.
+    pub(super) first_mode: Option<Mode>,
+    /// The ledger that no other ledger's bundles may wait for.
+    pub(super) laggard: Option<usize>,
     flaw: Option<Flaw>,
+}
+
+/// How a link is made, and which links a block takes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Mode {
+    /// Of rounds.
+    #[default]
+    Rounds,
+    /// In one piece, on which a ledger votes as it seals.
+    Whole,
 }
 
 impl Story {
@@ -105,8 +125,65 @@ impl Story {
     /// Two bundles share one ledger of three, so a round is decided in instalments, and a ledger can miss a round
     /// that changes its peer's block.
     pub fn three_ledgers() -> Self {
+        Self::sale_and_tips(Vec::new())
+    }
+
+    /// The same, where the ticketing ledger may put off the sale while the other bundle keeps their round open.
+    pub fn three_ledgers_and_a_veto() -> Self {
+        Self::sale_and_tips(vec![(TICKETS, Stance::VetoFirst(Veto::NotNow))])
+    }
+
+    fn sale_and_tips(stances: Vec<(Name, Stance)>) -> Self {
         let tips = vec![tip(CASH, &bob()), tip(POINTS, &bob())];
-        Self::new(bundles(sale(), [(bob(), tips)]))
+        Self::new(bundles(Scenario::new(stances), [(alice(), checkout(&alice())), (bob(), tips)]))
+    }
+
+    /// Two bundles pay one shop from different wallets, so neither is in the other's way.
+    pub fn two_tips() -> Self {
+        let tips = |giver: Wallet| vec![tip(CASH, &giver), tip(POINTS, &giver)];
+        Self::new(bundles(Scenario::new(Vec::new()), [(alice(), tips(alice())), (bob(), tips(bob()))]))
+    }
+
+    /// A single wants the money that one bundle pays, and another bundle's round may come between them.
+    pub fn one_wallet_and_a_tip() -> Self {
+        let gift = Step::transfer(CASH, alice().address(), bob().address(), SEAT_PRICE);
+        let sent = [(alice(), spend(&alice())), (bob(), vec![tip(CASH, &bob()), tip(POINTS, &bob())])];
+        Self::new(bundles(Scenario::new(Vec::new()), sent).with(CASH, &alice(), vec![gift]))
+    }
+
+    /// A sale on two ledgers brings what a refund on two ledgers spends. They share only the payments ledger.
+    pub fn refund_across_ledgers() -> Self {
+        Self::new(bundles(sale(), [(shop(), vec![refund_to(&alice()), tip(POINTS, &shop())])]))
+    }
+
+    /// The same story in format 12, where a round waits for no other, nor a link for the last one's end.
+    pub fn overlapping(self) -> Self {
+        Self { overlaps: true, ..self }
+    }
+
+    /// The same, where a single may run as it is saved.
+    pub fn with_early_singles(self) -> Self {
+        Self { has_early_singles: true, ..self }
+    }
+
+    /// The same, where a part may spend what earlier parts of its round credit.
+    pub fn with_chains(self) -> Self {
+        Self { has_chains: true, ..self }
+    }
+
+    /// The same, while a client reads all keys of the payments ledger once.
+    pub fn with_reader(self) -> Self {
+        Self { has_reader: true, ..self }
+    }
+
+    /// The same, where the first blocks are of this `mode`, and each group may change it for any later block or link.
+    pub fn changing_mode_from(self, mode: Mode) -> Self {
+        Self { first_mode: Some(mode), ..self }
+    }
+
+    /// The same, where it is also checked in every state that the other bundles end if the last ledger freezes.
+    pub fn with_laggard(self) -> Self {
+        Self { laggard: Some(self.sites.len() - 1), ..self }
     }
 
     /// The same, with so many `rounds` in all, which go into the first so many `blocks`.
@@ -141,7 +218,18 @@ impl Story {
             }
         };
         let sites = [CASH, TICKETS, POINTS].map(site).into_iter().filter(|it| !it.parts.is_empty()).collect();
-        Self { scenario, sites, bounds: Bounds { blocks: 2, rounds: 2 }, flaw: None }
+        Self {
+            scenario,
+            sites,
+            bounds: Bounds { blocks: 2, rounds: 2 },
+            overlaps: false,
+            has_early_singles: false,
+            has_chains: false,
+            has_reader: false,
+            first_mode: None,
+            laggard: None,
+            flaw: None,
+        }
     }
 
     pub(super) fn has(&self, flaw: Flaw) -> bool {
@@ -174,6 +262,24 @@ impl Story {
         let (site, bundle) = (&self.sites[ledger], &self.scenario.sent[transaction].bundle);
         let run = if site.singles.has(transaction) { run_single } else { run };
         run(&*site.rules, bundle, site.name, state)
+    }
+
+    /// Runs a part as if these `credits` land.
+    pub(super) fn run_chained(
+        &self,
+        ledger: usize,
+        bundle: usize,
+        credits: &Credits,
+        state: &dyn State,
+    ) -> Option<Chained> {
+        let site = &self.sites[ledger];
+        credits.run(&*site.rules, &self.scenario.sent[bundle].bundle, site.name, state)
+    }
+
+    /// Whether the bundle `payer` credits an account on `ledger` that the bundle `payee` spends from.
+    pub(super) fn pays(&self, ledger: usize, payer: usize, payee: usize) -> bool {
+        let steps = |bundle: usize| self.scenario.sent[bundle].bundle.part(self.sites[ledger].name);
+        steps(payer).any(|(_, credit)| steps(payee).any(|(_, debit)| credit.to == debit.from))
     }
 
     pub(super) fn keys(&self, ledger: usize, transaction: usize) -> Vec<Key> {
