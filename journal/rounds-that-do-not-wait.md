@@ -195,13 +195,13 @@ Test it in `builder/tests/builder/`, with each bold counter-example that is the 
 4. `voting.rs::collect_round_votes`: log votes by O4. For O5 propose `Certify` with the round's own `LinkAt`, when `decided_parts` has grown since the last. `leader/mod.rs::applied` gives a `Certified` of a round to `send_decision`, and not to `Certificates`.
 5. `round_decided` finds its round by the event, and retries the ids that have kept their turns at once, and only those. Other bundles of an old round may be in a newer one by then.
 6. `prepare_round` proposes `End` for the oldest link once it can take no more rounds, none of it is open, and nothing of its slot is reading, behind or logging. `is_ending` names that link. `next_round_ms` lets a new slot begin while fewer than three links are unended.
-7. `cap_on` takes off the ledger's weight in `behind`, `logging` and `open`.
+7. `cap_on` takes off the ledger's weight in `behind`, `logging` and `open`. `mode.rs::follow_mode` also waits until `behind` and `logging` are empty.
 
 ### C. The builder's reads: O2, O9 and O12
 
 1. `draft.rs`: add `Draft::split_off_unknown`, which moves the bundles that await a read into a new draft with the same places of lanes. Lanes that are awaited move. The others that those bundles touch are cloned **before the simulation**, or a slow ledger's bundles would lose every contested key. So `LedgerCopy`, `Scratch` and `Verdicts` derive `Clone`.
 2. `reading.rs::await_round_reads`: go on by O2, and keep the rest in `Rounds::behind`, under the same ticket. At each late answer, split again, and `simulate_round` what is known if `may_be_in_time`. What a ledger has refused, and all that is behind when the slot changes, goes back by `line.retry`, and its calls are cancelled. There is no `top_up`, `left_out` or `slow_ledgers` with `overlaps`. `in_line` does not count what is behind.
-3. `losers.rs::sort_the_rest`: the credits that defer a failure include those of `behind`, `logging` and the undecided bundles of `open`. Compute them only if `short` is not empty, as today. `round_settled` spares the same. Only a round that began on a beat sets `is_contended` and clears `blocked`. A vote that puts off one part in a hundred sets it too.
+3. `losers.rs::defer_borrowers`: the `likely` lenders include the bundles of `behind` and `logging`, and the undecided ones of `open`. Add them only if `short` is not empty, as today. `round_settled` spares their borrowers too. In `sort_the_rest`, only a round that began on a beat sets `is_contended` and clears `blocked`. A vote that puts off one part in a hundred sets it too.
 4. `awaits_decisions` and `is_up` follow O9. `Asked::Decision` gets its round's number, so that its answer can end the settling. A ledger no longer holds back a read for that.
 5. A review with `has_rested` waits for all its ledgers, and runs alone, only if `Held` has a surplus bundle. No other round then begins until it is decided, and it waits itself until nothing is behind or open. So `last_tries.rs` stays as it is.
 
