@@ -351,11 +351,9 @@ def reads(history):
             ask, value = call["params"], call["result"]["value"]
             yield call, history.replays[ask["ledger"]], as_sale(value) if isinstance(value, dict) else value, partial(expected, ask=ask)
     for call in history.answered["sb_getSeat"]:
-        ask, value, point = call["params"], call["result"]["value"], call["result"]["asOf"]
-        own, *later = [block["seal"]["header"]["slot"] for block in history.chains[ask["ledger"]][point["height"] - 1:point["height"] + 1]] or [0]
-        # A sealed block stays the point while the next one's cut is under way, whose time has already ended carts.
-        is_moved_on = point["sealed"] and "until" not in (value or {}) and later and later[0] <= history.slots_between(ask["ledger"], call["start"], call["end"])[1]
-        yield call, history.replays[ask["ledger"]], value, partial(seat_of, ask=ask, slot=later[0] if is_moved_on else own)
+        ask, height = call["params"], call["result"]["asOf"]["height"]
+        slot = max((block["seal"]["header"]["slot"] for block in history.chains[ask["ledger"]][height - 1:height]), default=0)
+        yield call, history.replays[ask["ledger"]], call["result"]["value"], partial(seat_of, ask=ask, slot=slot)
 
 
 def writes_that_give(value, replay, compute, positions): return {written for written, result in replay.states(compute, *positions).items() if result == value}

@@ -1258,7 +1258,7 @@ export interface Head {
    */
   slot: number
   /**
-   * With rounds, the height of the last block that is not sealed and already holds something: the next, or with early
+   * The height of the last block that is not sealed and already holds something: the next, or with early
    * singles the one after. Outcomes in it may have been told. A call for that block or its header waits for its seal.
    */
   open?: number | null

@@ -69,6 +69,11 @@ pub mod since {
     pub const LOGGED_CURSORS: u16 = 12;
     /// A ledger keeps the ceilings that early singles have relied on, and a single that went on after a halt is not early.
     pub const EARLY_CEILINGS: u16 = 12;
+    /// A ledger keeps a part's status until its block is finalized, and compares reads by the places that it has voted on.
+    /// A block that is dated back runs no single early that expires before the next cut.
+    pub const ONE_FRONTIER: u16 = 12;
+    /// A cart that an open part writes lapses as a settled one does.
+    pub const OPEN_CARTS_LAPSE: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

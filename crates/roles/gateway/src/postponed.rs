@@ -10,9 +10,9 @@ use sb_protocol::Name;
 
 use crate::queries::Place;
 
-/// A question is put off so many times at most, and for so long each time. After that its answer is *in doubt*.
+/// A question is put off so many times at most, for up to a slot each time. After that its answer is *in doubt*.
+/// An early single's block takes two of them, and the third is for a question that comes back just too soon.
 const MAX_TIMES: u8 = 3;
-const MAX_WAIT_MS: u64 = 1_000;
 /// The most that wait at a time.
 const MAX_WAITING: usize = 1 << 16;
 
@@ -53,11 +53,12 @@ impl Postponed {
         (group, question, place): (Name, &mut Postponable, Place),
         now_ms: u64,
         after_ms: u64,
+        slot_ms: u64,
     ) -> bool {
         let may_wait = question.times < MAX_TIMES && self.waiting.len() < MAX_WAITING;
         if may_wait {
             question.times += 1;
-            let due_ms = now_ms + after_ms.clamp(1, MAX_WAIT_MS);
+            let due_ms = now_ms + after_ms.min(slot_ms).max(1);
             self.waiting.insert((due_ms, place), (group, question.request.clone()));
         }
         may_wait

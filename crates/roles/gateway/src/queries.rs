@@ -137,7 +137,12 @@ impl Gateway {
         let mut query = self.queries.remove(&place.query).expect("an inquiry waits for all its answers");
         if let Some(Response::Later { after_ms }) = response
             && let Some(question) = &mut query.postponable[place.index]
-            && self.postponed.keep((group, question, *place), host.uptime_ms(), after_ms)
+            && self.postponed.keep(
+                (group, question, *place),
+                host.uptime_ms(),
+                after_ms,
+                self.config.network.slot_ms,
+            )
         {
             return self.resume(host, place.query, query);
         }

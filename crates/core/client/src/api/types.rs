@@ -176,7 +176,7 @@ pub struct Head {
     pub height: u64,
     /// That block's slot.
     pub slot: u64,
-    /// With rounds, the height of the last block that is not sealed and already holds something: the next, or with early
+    /// The height of the last block that is not sealed and already holds something: the next, or with early
     /// singles the one after. Outcomes in it may have been told. A call for that block or its header waits for its seal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub open: Option<u64>,

@@ -62,10 +62,20 @@ impl Seat {
         Self::lapse(key, &value, time_s).map_or(value, |seat| wire::encode(&seat).into())
     }
 
+    /// Whether the `value` that a ledger shows of any cell is a cart that has ended.
+    pub fn has_lapsed(key: &Key, value: &[u8]) -> bool {
+        Self::with_standing(key, value).is_some_and(|seat| seat.standing == Standing::Lapsed)
+    }
+
+    /// `None` for another kind of cell, and for a seat that is sold at no recorded price.
+    #[inline]
+    fn with_standing(key: &Key, value: &[u8]) -> Option<Self> {
+        (key.tag() == TAG && value.len() > LONG_BYTES).then(|| wire::decode(value).ok())?
+    }
+
     #[inline]
     fn lapse(key: &Key, value: &[u8], time_s: u32) -> Option<Self> {
-        (key.tag() == TAG && value.len() > LONG_BYTES).then_some(())?;
-        let seat: Self = wire::decode(value).ok()?;
+        let seat = Self::with_standing(key, value)?;
         let has_ended = matches!(seat.standing, Standing::Reserved { until_s } if until_s <= time_s);
         has_ended.then_some(Self { standing: Standing::Lapsed, ..seat })
     }

@@ -313,7 +313,7 @@ pub enum Response {
     /// To a gateway's question about a block or a link of rounds: the answer cannot exist until the slot ends, in `after_ms`.
     /// The gateway asks again then, so that the wait takes no room from other reads.
     Later { after_ms: u64 },
-    /// To `Header(None)`, while the block that is open for rounds holds something: that block's `height`, and the `tip` before it.
+    /// To `Header(None)`, while a block that is not sealed holds an outcome: the last such block's `height`, and the `tip` before it.
     OpenBlock { height: u64, tip: Option<Box<SignedHeader>> },
     /// To `SettledRounds`.
     Rounds(Vec<RoundDecision>),

@@ -116,7 +116,7 @@ pub trait RoleState: Sized + Send + 'static {
     /// The number of the last thing that it has added to its history: a block's height, or a link's number.
     fn last_record(&self) -> u64;
 
-    /// The earliest expiry of the ids that may get a status long after they have expired.
+    /// The earliest expiry of the ids that may get a status or a receipt long after they have expired.
     fn earliest_open_expiry_s(&self) -> Option<u32> {
         None
     }

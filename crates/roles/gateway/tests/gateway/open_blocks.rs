@@ -5,6 +5,7 @@ use sb_client::{
     api::{EncodedBlock, GetEncodedBlock, GetHead, GetPlaceProof, GetReceipt, Head},
 };
 use sb_group::{Request, Response};
+use sb_protocol::Network;
 
 use crate::stage::*;
 
@@ -47,6 +48,23 @@ fn a_leader_cannot_put_a_call_off_for_more_than_three_seconds() {
         stage.pass(wait_ms);
     }
     assert_eq!(stage.answer(&call), Some(Err(ApiError::InDoubt)));
+}
+
+/// An early single's block is sealed at the end of the next slot.
+#[test]
+fn a_call_waits_through_two_slots_however_long_they_are() {
+    let mut stage = Stage::of(Network { slot_ms: 2500, ..network(1) });
+    let call = stage.call(GetEncodedBlock { ledger: MONEY, height: 1 });
+    for _ in 0..2 {
+        let asked = stage.asked(MONEY);
+        stage.respond(&asked, Response::Later { after_ms: 2500 });
+        stage.pass(2499);
+        assert!(stage.all_asked(MONEY).is_empty() && stage.answer(&call).is_none());
+        stage.pass(1);
+    }
+    let asked = stage.asked(MONEY);
+    stage.respond(&asked, Response::Block(vec![7].into()));
+    assert_eq!(stage.answer(&call), Some(Ok(EncodedBlock(vec![7]))));
 }
 
 #[test]

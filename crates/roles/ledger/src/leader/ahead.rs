@@ -60,7 +60,11 @@ impl Foresight {
         let changed = (0..).zip(later).filter(|(place, later)| *later != views[*place as usize]);
         let ahead = changed.collect();
         let Reading { views, checksums } = Reading::new(&keys, views);
-        let found = Response::Seen { as_of, views: views.clone(), checksums: Bytes::new() };
+        let found = Response::Seen {
+            as_of: cx.core().compared_as_of(),
+            views: views.clone(),
+            checksums: Bytes::new(),
+        };
         let question = Request::Look { keys: keys.clone(), patient: false };
         cx.cross_check(call, question, &found, Some(Request::LookAhead { keys }));
         cx.answer(call, Response::SeenAhead { as_of, views, checksums, ahead });

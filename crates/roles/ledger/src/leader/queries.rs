@@ -133,7 +133,7 @@ impl Queries {
             && cx.core().engine().tells_of_state(answer)
         {
             let request = Request::Query { question: query.question.clone(), cost: query.cost };
-            let found = Response::Queried { as_of: cx.core().as_of(), answer: answer.clone() };
+            let found = Response::Queried { as_of: cx.core().compared_as_of(), answer: answer.clone() };
             cx.cross_check(query.call, request.clone(), &found, Some(request));
         }
         self.act_on(cx, query, reply);

@@ -14,7 +14,7 @@ pub(super) fn reread(
     caller: Name,
     question: &Request,
 ) -> Option<Response> {
-    let (chain, as_of) = (&machine.core, machine.core.as_of());
+    let (chain, as_of) = (&machine.core, machine.core.compared_as_of());
     match question {
         Request::Look { keys, .. } => Some(Response::Seen {
             as_of,

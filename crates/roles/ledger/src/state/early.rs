@@ -4,7 +4,7 @@
 //! that the engine does not land waits for the cut, and comes after all that were early.
 
 use sb_group::Change;
-use sb_protocol::{Base, CheckedBundle, GrowingRoot, Load, Status, sabotage::Bug};
+use sb_protocol::{Base, CheckedBundle, GrowingRoot, Load, Status, format::since, sabotage::Bug};
 use serde::{Deserialize, Serialize};
 
 use super::{LedgerState, packed::GrowingRecord};
@@ -73,6 +73,9 @@ impl LedgerState {
         else {
             return;
         };
+        // A block that is dated back stays open for the present slot, so the next cut is after that.
+        let slot =
+            if self.format >= since::ONE_FRONTIER { slot.max(change.time_ms / self.slot_ms) } else { slot };
         let (start_ms, max_weight) = (((slot + 1) * self.slot_ms).max(change.time_ms), self.max_own_weight());
         let singles = Vec::from_iter(self.head.singles.drain(self.head.singles.len() - count..));
         let EarlySingles { most, landed, .. } = &mut self.rounds.early;

@@ -108,14 +108,6 @@ impl LedgerState {
         self.rounds.links.get(&(self.height() + 1)).is_some_and(|link| link.summary.committed > 0)
     }
 
-    /// Whether a block is open for rounds, and has a single or a place, whose outcome may have been told.
-    pub(crate) fn has_open_contents(&self) -> bool {
-        let has_singles =
-            self.head.unsealed.as_ref().is_some_and(|it| it.own != GrowingRoot::default().root());
-        let has_places = self.rounds.links.contains_key(&(self.height() + 1));
-        self.is_in_rounds() && (has_singles || has_places || self.has_open_own_landed())
-    }
-
     /// Whether a round of the last sealed block is still undecided here. As a rule its decision is on its way.
     pub(crate) fn awaits_decision(&self) -> bool {
         self.rounds.links.get(&self.height()).is_some_and(|link| link.summary.open > 0)

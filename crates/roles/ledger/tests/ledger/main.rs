@@ -1,6 +1,7 @@
 //! Real ledgers, each a group of one replica, with the test playing their builder and gateway.
 
 mod batches;
+mod carts;
 mod cast;
 mod chains;
 mod clocks;

@@ -2,11 +2,16 @@
 
 use sb_execution::kinds::Money;
 use sb_group::{Request, Response, Trouble};
-use sb_protocol::{Decision::Void, OwnSection};
+use sb_protocol::{
+    AsOf,
+    Decision::{Committed, Void},
+    OwnSection, Status,
+};
 
 use crate::{
     cast::*,
-    rounds::{cut_with_round_open, start},
+    net::Net,
+    rounds::{cut_with_round_open, end_of, start, start_with_slots_of},
 };
 
 #[test]
@@ -68,4 +73,81 @@ fn a_place_and_a_read_of_a_waiting_singles_keys_wait_until_the_own_section_is_fi
     let Response::Place(alices_place) = net.ask(gateway(), CASH, Request::Place(alices.id)) else { panic!() };
     assert_eq!((bobs_place.section, bobs_place.proof.count), (alices_place.section, 2));
     assert_eq!(bobs_place.verify(&net.network), Ok(bobs.id));
+}
+
+#[test]
+fn without_rounds_the_head_names_the_block_of_a_single_that_has_been_told() {
+    let mut net = Net::start();
+    let single = net.sign(&ALICE, pay(&ALICE, 1));
+    assert!(net.save(&single).is_ok());
+    let at = net.next_block();
+    assert_eq!((net.status(&single), net.chain(CASH).height()), (Status::Applied { at }, at - 1));
+    let head = net.ask(gateway(), CASH, Request::Header(None));
+    assert!(matches!(head, Response::OpenBlock { height, .. } if height == at), "{head:?}");
+}
+
+/// The builder group tells the client and the ledger at once, so a read can overtake the decision.
+#[test]
+fn a_read_comes_after_a_round_from_the_vote_on_and_never_goes_back() {
+    let mut net = start();
+    let as_of = |net: &mut Net| {
+        let look = Request::Look { keys: vec![Money::balance(BOB.address())], patient: true };
+        let Response::Seen { as_of, .. } = net.ask(gateway(), CASH, look) else { panic!() };
+        as_of
+    };
+    let before = as_of(&mut net);
+    assert!(!before.with_parts);
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let round = net.round(0, &[&sale]);
+    assert_eq!(as_of(&mut net), AsOf { with_parts: true, ..before });
+    net.decide(&round, &[Void]);
+    assert_eq!(as_of(&mut net), AsOf { with_parts: true, ..before });
+}
+
+#[test]
+fn a_receipt_proves_the_place_that_has_landed_and_not_an_earlier_void_one() {
+    let mut net = start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let first = net.round(0, &[&sale]);
+    net.decide(&first, &[Void]);
+    let second = net.round(1, &[&sale]);
+    net.decide(&second, &[Committed]);
+    net.next_slot();
+    net.end(end_of(&first, CASH, &[(&sale, Committed)]), Vec::new()).unwrap();
+
+    assert_eq!(net.block(CASH, first.at(CASH).height).unwrap().linked[0].void, [(0, sale.id)]);
+    let Response::PartProof(part) = net.ask(gateway(), CASH, Request::PartProof(sale.id)) else { panic!() };
+    assert_eq!((part.1.proof.index, part.1.proof.count), (1, 2));
+}
+
+/// The ledgers have just come back from an outage that an early single has not outlived.
+fn with_block_dated_back(slot_ms: u64) -> Net {
+    let mut net = start_with_slots_of(slot_ms);
+    net.next_slot();
+    let single = net.sign_for(BUILDER.group, (slot_ms / 1000) as u32, &ALICE, pay(&ALICE, 1));
+    assert!(net.save(&single).unwrap().is_final());
+    net.freeze_ms(2 * slot_ms);
+    net.wait_ms(100);
+    assert!(net.chain(CASH).base().unwrap().slot < net.slot());
+    net
+}
+
+#[test]
+fn a_call_for_a_block_that_is_dated_back_waits_for_its_seal() {
+    let mut net = with_block_dated_back(1000);
+    let open = net.last_cut(CASH);
+    let answer = net.ask(gateway(), CASH, Request::Block(open));
+    assert!(matches!(answer, Response::Later { after_ms: 890..=900 }), "{answer:?}");
+    net.next_slot();
+    assert_eq!(net.block(CASH, open).unwrap().own.len(), 1);
+}
+
+#[test]
+fn a_block_that_is_dated_back_does_not_date_back_the_next() {
+    let mut net = with_block_dated_back(3000);
+    let [brief, lasting] = [2, 3].map(|life_s| net.sign_for(BUILDER.group, life_s, &BOB, pay(&BOB, 1)));
+    assert!(net.save(&lasting).unwrap().is_final());
+    net.save(&brief).unwrap();
+    let slot = net.next_slot();
+    assert_eq!(net.chain(CASH).base().unwrap().slot, slot);
 }

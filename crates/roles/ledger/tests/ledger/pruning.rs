@@ -3,7 +3,11 @@
 use sb_group::{Request, Response, Trouble};
 use sb_protocol::{Decision::*, PartStatus, Refusal, Status, Veto};
 
-use crate::{cast::*, net::Net};
+use crate::{
+    cast::*,
+    net::Net,
+    rounds::{self, end_of},
+};
 
 /// Long enough for a bundle that lives 20 s to be pruned.
 const LONG_MS: u64 = (20 + RETENTION_S as u64 + 5) * 1000;
@@ -62,6 +66,36 @@ fn an_open_part_outlasts_its_expiry_and_the_retention_and_still_lands() {
     assert!(matches!(proof, Response::PartProof(_)), "{proof:?}");
     net.wait_ms(4000);
     assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
+}
+
+#[test]
+fn the_retention_of_a_part_that_a_round_has_landed_begins_when_its_link_ends() {
+    let mut net = rounds::start();
+    let sale = net.sign(&ALICE, checkout(&ALICE, 1));
+    let round = net.round(0, &[&sale]);
+    net.decide(&round, &[Committed]);
+    net.wait_ms(LONG_MS);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Included { height: round.at(CASH).height }));
+
+    net.end(end_of(&round, CASH, &[(&sale, Committed)]), Vec::new()).unwrap();
+    net.wait_ms(u64::from(RETENTION_S) * 1000 - 2000);
+    let proof = net.ask(gateway(), CASH, Request::PartProof(sale.id));
+    assert!(matches!(proof, Response::PartProof(_)), "{proof:?}");
+    net.wait_ms(4000);
+    assert_eq!(net.part(CASH, &sale), Ok(PartStatus::Pruned));
+}
+
+#[test]
+fn a_part_that_has_landed_is_kept_while_another_of_its_block_is_open() {
+    let mut net = Net::start();
+    let brief = net.sign_for(BUILDER.group, 3, &ALICE, checkout(&ALICE, 1));
+    let lasting = net.sign_for(BUILDER.group, 300, &BOB, checkout(&BOB, 1));
+    let link = net.link(&[&brief, &lasting]);
+    net.decide(&link, &[Committed, Open]);
+    net.wait_ms(LONG_MS);
+    net.decide(&link, &[Committed, Committed]);
+    let proof = net.ask(gateway(), CASH, Request::PartProof(brief.id));
+    assert!(matches!(proof, Response::PartProof(_)), "{proof:?}");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{
     Base, Bundle, BundleId, Certificate, CheckedBundle,
     Decision::{self, Committed, Void},
-    LinkAt, Name, PartStatus, Reason, RoundVote, Status, Step, Veto, action,
+    LinkAt, Name, Network, PartStatus, Reason, RoundVote, Status, Step, Veto, action,
     format::Format,
     root, round_number,
 };
@@ -30,7 +30,14 @@ pub(crate) fn start() -> Net {
 }
 
 fn start_in(format: u16) -> Net {
-    let mut network = network();
+    start_on(format, network())
+}
+
+pub(crate) fn start_with_slots_of(slot_ms: u64) -> Net {
+    start_on(Format::newest().number, Network { slot_ms, ..network() })
+}
+
+fn start_on(format: u16, mut network: Network) -> Net {
     network.builders.truncate(1);
     let mut net = Net::start_in(format, network, &Rulebook::standard());
     net.set_round_ms_in(format, 40);
@@ -50,7 +57,7 @@ fn offer_of(base: Base, index: u64, parts: &[BundleId]) -> Request {
 }
 
 /// The end of the link that `round` is of.
-fn end_of(round: &Link, ledger: Name, parts: &[(&CheckedBundle, Decision)]) -> Certificate {
+pub(crate) fn end_of(round: &Link, ledger: Name, parts: &[(&CheckedBundle, Decision)]) -> Certificate {
     let parts = parts.iter().map(|(bundle, decision)| (bundle.id, *decision)).collect();
     let (votes, signature) = Default::default();
     signed(Certificate { link: round.at(ledger).whole(), ledger, parts, votes, signature })
@@ -80,7 +87,7 @@ impl Net {
     }
 
     /// Stages these checkouts, and has both their ledgers vote on them in this slot.
-    fn round(&mut self, index: u64, bundles: &[&CheckedBundle]) -> Link {
+    pub(crate) fn round(&mut self, index: u64, bundles: &[&CheckedBundle]) -> Link {
         bundles.iter().for_each(|bundle| self.stage_everywhere(bundle));
         let parts = Vec::from_iter(bundles.iter().map(|bundle| bundle.id));
         let candidates = BOTH.map(|ledger| {
@@ -92,7 +99,7 @@ impl Net {
         Link { candidates: BTreeMap::from(candidates) }
     }
 
-    fn end(&mut self, certificate: Certificate, rounds: Vec<Certificate>) -> Result<(), Trouble> {
+    pub(crate) fn end(&mut self, certificate: Certificate, rounds: Vec<Certificate>) -> Result<(), Trouble> {
         match self.ask(BUILDER, certificate.ledger, Request::End { certificate: certificate.into(), rounds })
         {
             Response::Done => Ok(()),
@@ -112,7 +119,7 @@ impl Net {
         }
     }
 
-    fn failure(&mut self, single: &CheckedBundle) -> Option<Reason> {
+    pub(crate) fn failure(&mut self, single: &CheckedBundle) -> Option<Reason> {
         if let Status::Failed(failure) = self.status(single) { Some(failure.reason) } else { None }
     }
 }
@@ -378,7 +385,7 @@ fn a_single_that_meets_a_round_at_the_cut_runs_when_that_is_settled_and_no_other
         let height = round.at(CASH).height + 1;
         assert_eq!(net.status(&bobs), Status::Applied { at: height });
         assert!(!net.status(&alices).is_final());
-        assert!(net.chain(CASH).awaits_singles(&[Money::balance(ALICE.address())]));
+        assert!(net.chain(CASH).awaits_cut(&[Money::balance(ALICE.address())]));
         let later = net.sign(&BOB, pay(&BOB, 2));
         assert!(net.save(&later).is_ok());
         let read = Request::Read { slot: net.slot(), keys: Vec::new(), close_ms: 0, unconfirmed: true };

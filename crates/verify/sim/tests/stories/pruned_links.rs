@@ -446,6 +446,23 @@ fn a_bundle_has_a_receipt_though_one_ledger_settles_it_later_than_the_retention(
     assert!(has_had_one, "it never had a receipt");
 }
 
+#[test]
+fn a_bundle_has_a_receipt_though_its_builder_group_lacks_its_archives_for_longer_than_the_retention() {
+    let (mut story, _) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
+    story.wait_until_slot_age(200);
+    let purchase = purchase(&mut story, 1, 3);
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(300);
+    assert!(matches!(story.status(id), Status::Applied { .. }));
+    let archives = story.archives();
+    story.lose(move |_, from, to, _| from.group == BUILDER && archives.contains(&to));
+    story.wait_ms(30_000);
+    assert!(story.ask(0, GetReceipt { id }).is_err(), "the story needs a link that has not ended");
+    story.heal();
+    story.wait_ms(3000);
+    story.ask(0, GetReceipt { id }).unwrap();
+}
+
 /// The certificate outlasts the blocks, since its bundle lives for long.
 #[test]
 fn a_certificate_of_the_first_block_does_not_hide_that_a_ledger_has_pruned_a_bundle() {

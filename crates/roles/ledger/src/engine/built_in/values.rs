@@ -23,6 +23,8 @@ pub(super) struct Values {
     pub(super) references: Remembered,
     /// When the slot of the last cut began, in seconds since 1970. Reserved seats lapse by it.
     pub(super) time_s: u32,
+    /// Whether those that open parts reserve do so too. See [`sb_protocol::format::since::OPEN_CARTS_LAPSE`].
+    pub(super) lapses_open_carts: bool,
     /// The size of all the cells.
     cells_bytes: u64,
     /// Each key written since [`Values::fold_writes`], followed by its new value.
@@ -38,6 +40,7 @@ impl Values {
             counters,
             references,
             time_s: 0,
+            lapses_open_carts: false,
             cells_bytes: size_of_all(&cells),
             cells,
             writes: Vec::new(),
@@ -110,6 +113,11 @@ impl Values {
         }
     }
 
+    /// These values under `holds`.
+    pub(super) fn under<'a>(&'a self, holds: &'a Holds) -> impl State + 'a {
+        UnderHolds { values: self, holds }
+    }
+
     pub(super) fn keys_stored(&self) -> usize {
         self.counters.len() + self.cells.len()
     }
@@ -142,6 +150,26 @@ impl State for Values {
     }
 }
 
+struct UnderHolds<'a> {
+    values: &'a Values,
+    holds: &'a Holds,
+}
+
+impl State for UnderHolds<'_> {
+    fn counter(&self, key: &Key) -> Range {
+        self.holds.over_counter(key, self.values.counter(key))
+    }
+
+    /// What an open part writes is shown as it would be once the part had landed.
+    fn cell(&self, key: &Key) -> CellView {
+        let mut cell = self.holds.over_cell(key, self.values.cell(key));
+        if self.values.lapses_open_carts {
+            cell.open_write = cell.open_write.map(|value| Seat::shown_at(key, value, self.values.time_s));
+        }
+        cell
+    }
+}
+
 /// The settled values under the open parts' holds.
 pub(super) struct HeldState {
     pub(super) values: Values,
@@ -152,11 +180,11 @@ pub(super) struct HeldState {
 
 impl State for HeldState {
     fn counter(&self, key: &Key) -> Range {
-        self.holds.over(&self.values).counter(key)
+        self.values.under(&self.holds).counter(key)
     }
 
     fn cell(&self, key: &Key) -> CellView {
-        self.holds.over(&self.values).cell(key)
+        self.values.under(&self.holds).cell(key)
     }
 }
 
