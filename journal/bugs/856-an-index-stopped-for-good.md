@@ -31,7 +31,7 @@ To build the index again instead would need blocks that may be pruned by then.
 
 **Other ways.** The index's own lists cannot give the old state: they lack split bundles, tokens' logs and the hashes of old blocks. One mark a day is too few, since the blocks after it must still be in the restored network.
 
-**Cost.** With a retention, the record of a transfer between two accounts that are in no other takes about 270 bytes of statements, and now stays. Busy accounts take less. It took 520 until a replaced row was recorded once, and not twice.
+**Cost.** With a retention, the record of a transfer between two accounts that are in no other takes about 220 bytes of statements, and now stays. Busy accounts take less. It took 520 until a replaced row was recorded once, and not twice.
 
 **What is left.** An index cannot go back to what 0.4.0 has already dropped, and none can begin once the first blocks are pruned. No node gives out its whole state.
 
