@@ -107,3 +107,30 @@ fn a_reference_outlasts_clocks_that_leap_a_week_and_the_loss_of_all_its_keepers_
     story.wait_ms(3000);
     assert_one_has_won(&mut story, 0, &[first, second]);
 }
+
+/// The order has spent all of the buyer's money, on a ledger that is not its keeper.
+#[test]
+fn a_repeat_is_called_a_repeat_though_another_ledger_would_fail_it() {
+    crate::chance::tell_each([(0, false), (0, true), (40, false), (40, true)], |(round_ms, stalls)| {
+        let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
+        let mut story = Story::start_with_rounds(0, network, Story::genesis(2, 100), round_ms);
+        let (alice, keeper, money) = (Story::user(1), OTHER, KEEPER);
+        let reference: Reference = "@payments-1/order".parse().unwrap();
+        let steps = vec![
+            Step::reference(keeper, alice.address(), &reference),
+            Step::transfer(money, alice.address(), SHOP, 100),
+        ];
+        let [order, repeat] = [60, 61].map(|lifetime_s| story.sign(&alice, lifetime_s, steps.clone()));
+        let order = story.send(&order).unwrap();
+        story.wait_ms(2000);
+        assert!(matches!(story.status(order), Status::Applied { .. }));
+        story.wait_until_slot_age(900);
+        let replicas = story.members(keeper);
+        replicas.iter().for_each(|&id| story.freeze(id, stalls));
+        let repeat = story.send(&repeat).unwrap();
+        story.wait_ms(3000);
+        replicas.iter().for_each(|&id| story.freeze(id, false));
+        story.wait_ms(3000);
+        assert_eq!(story.tally(&[repeat]), [("reference_used", 1)].into());
+    });
+}

@@ -246,10 +246,24 @@ fn try_plain(
             _ if Bug::InclusionOnly.is_planted() => admitted.push(Some(Effects::new())),
             Verdict::Yes(effects) => admitted.push(Some(effects)),
             Verdict::Depends(step) => waiting = waiting.or(Some(stop(Ok(step)))),
+            // The repeat of an order may fail on what the order itself has taken. Its sender must hear that it is a
+            // repeat, so the word of its keeper, which has the first part, is awaited.
+            Verdict::No(_) if is_reference_unsure(drafted, lanes, waiting.as_ref()) => break,
             Verdict::No(failure) => return Err(stop(Err(failure))),
         }
     }
     waiting.map_or(Ok(admitted.len() == drafted.parts.len()), Err)
+}
+
+/// Whether the bundle has a reference whose keeper has not answered, or for which it is `waiting` on an open part.
+fn is_reference_unsure(
+    Drafted { bundle, parts, .. }: &Drafted,
+    lanes: &[Lane],
+    waiting: Option<&Waiting>,
+) -> bool {
+    let (keeper, part) = parts[0];
+    bundle.bundle.steps[0].is_reference()
+        && (!lanes[usize::from(keeper)].copy.knows(part) || waiting.is_some_and(|it| it.first_try == Ok(1)))
 }
 
 /// Links the bundle after the others, if it succeeds once they have landed.
