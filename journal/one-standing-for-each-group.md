@@ -27,7 +27,13 @@ So an evicted ledger was waited for and never asked, and an absent owner was exc
 | What if the operator accepts the replaced charter after all? | The new one is good in both cases. It keeps the old one's numbers and keys, and lists the old one's new replicas as dropped. A replica that the old one dropped is both wanted and dropped, so a removal that has begun can end. | Asking the operator first: the two exchange only files. |
 | Is the consent to a split stored? | No. The command that has shown the list removes the ledger in the same turn. | A flag in the estate: `finish` could then act on a consent to another list. |
 
+## How it was checked
+
+`operations/owners/pairs.rs` draws two commands of either party on real processes, and kills each once it has begun. Between them a host dies, the owner is away, or a group loses its disks.
+It then does only what the two `status` commands advise, until both are content, and buys across both parties' ledgers. CI runs four seeds. We ran 120, and the product failed none.
+Three failed in the test itself, which waited for a repeated command to record something. The test is written by the author of the change, and draws no restore and no refused charter.
+
 ## What is open
 
-- A new builder group still waits for every node, an absent owner's too. We did not try to lift that.
+- A new builder group still waits for every node, an absent owner's too. We did not try to lift that. `a_builder_group_is_added_while_an_owner_is_away` is expected to fail.
 - The estate still has its 17 fields. Only the questions about groups were gathered in one place.

@@ -24,13 +24,13 @@ An index that has followed the ledger raises `split` for each bundle whose part 
 
 **What it costs or gives up.**
 
-- The list can have bundles that the ledger did finalize: those of the last 5 to 10 s before it died, or of its last four links.
+- The list can have bundles that the ledger did finalize: those of the last 5 to 10 s before it died, or of its last four links. The latter assumes that a ledger settles its links in order, as the builder group sends them.
 - Of a link of rounds, the builder group keeps the ledger's votes only for the last rounds. For the others, the file has the group's signed decision alone.
 - If no replica answers, the operator must copy a folder to a host, as for any new replica.
 - After a restore that the owner has refused, the operator has lost the bundles after the cut, and cannot even tell whether there are any. So the command always asks for consent then.
 - An index that lags so far that a ledger leaves in order before it has read the last blocks raises the alarm too. It does show half of those bundles.
 - Builder groups of 0.4.0 cannot give the list. Until they are upgraded, the operator's ledger is recovered in any case, and an owner's cannot be removed while it is down.
-- For an owner's ledger, a split cannot be prevented. Only its key can seal the block, and the other ledgers have told the outcome.
+- For an owner's ledger, a split cannot be prevented. Only its key can seal the block, and the other ledgers have told the outcome. `an_absent_owners_ledger_leaves_with_nothing_given_up` is expected to fail.
 
 **Tests.** `a_ledger_that_dies_with_bundles_to_finalize_is_recovered_before_it_leaves`, `an_absent_owners_ledger_leaves_only_once_its_last_bundles_are_listed_and_given_up`,
 and the indexer's `a_bundle_whose_other_ledger_leaves_without_its_part_raises_the_alarm`. `the_operator_goes_on_without_an_owner_who_stays_away` now expects the refusal first, and then consents.

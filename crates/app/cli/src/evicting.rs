@@ -74,7 +74,7 @@ impl Eviction {
         if *has_kept_later_ones {
             say!(
                 "The list is INCOMPLETE: the owner has not consented to the restore, so any bundle after its cut stays \
-                 applied on {ledger} alone. Only the owner still has those."
+                 applied on {ledger} alone. Only the owner still has those, and `superbuilder owner restore` lists them."
             )?;
         }
         ensure!(

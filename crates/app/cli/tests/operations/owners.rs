@@ -1,6 +1,7 @@
 //! A ledger that belongs to another party. Each party has a directory of its own, and only [`send`] crosses between them.
 
 mod absences;
+mod pairs;
 mod wishes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -309,7 +310,9 @@ async fn an_owner_joins_changes_recovers_consents_and_leaves_and_no_secret_cross
 
     owner.sign("leave").await;
     send(&owner.path("owner/charter.toml"), &fleet.path("charter.toml"));
-    fleet.run_admin("accept charter.toml").await.unwrap();
+    for _ in ["first", "repeated"] {
+        fleet.run_admin("accept charter.toml").await.unwrap();
+    }
     owner.hear(&fleet);
     owner.run("finish --network network.toml").await.unwrap();
     fleet.all_is_well().await;

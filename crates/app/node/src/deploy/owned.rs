@@ -15,8 +15,14 @@ impl Deployment {
     pub fn accept(&mut self, charter: OwnerCharter) -> Result<Vec<NodeId>> {
         let ledger = charter.founding.ledger;
         charter.check(&self.file).map_err(Error::msg)?;
-        self.check_hosts_are_its_own(&charter)?;
         let earlier = self.file.owners.get(&ledger).cloned();
+        if earlier.as_ref() == Some(&charter)
+            && charter.parting.is_some()
+            && self.file.network.departures.has_left(ledger)
+        {
+            return Ok(Vec::new());
+        }
+        self.check_hosts_are_its_own(&charter)?;
         match &earlier {
             Some(earlier) => self.take_change(&charter, earlier)?,
             None => self.take_newcomer(&charter)?,

@@ -58,3 +58,23 @@ async fn an_absent_owners_ledger_leaves_only_once_its_last_bundles_are_listed_an
     assert!(fleet.file().network.departures.has_left(PARKING));
     fleet.all_is_well().await;
 }
+
+/// Known issue 712b. Only the ledger's own key could finalize its last block.
+#[tokio::test]
+#[should_panic(expected = "bundles may be split")]
+async fn an_absent_owners_ledger_leaves_with_nothing_given_up() {
+    let fleet = Fleet::found(3).await;
+    let mut owner = Owner::join(&fleet).await;
+    park(&fleet, 1).await;
+    owner.lose_every_machine().await;
+    fleet.run_admin("leave parking-0 --even-if-down").await.expect("bundles may be split");
+}
+
+/// Known issue 711.
+#[tokio::test]
+#[should_panic(expected = "every node must be up")]
+async fn a_builder_group_is_added_while_an_owner_is_away() {
+    let mut fleet = Fleet::found(3).await;
+    Owner::join(&fleet).await.stop_every_machine().await;
+    fleet.change("add-builder-group builder-1").await;
+}
