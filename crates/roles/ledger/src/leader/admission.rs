@@ -21,6 +21,8 @@ const MIN_PACED_WEIGHT: usize = 2000;
 const LOOP_FACTOR: usize = 4;
 /// In a crowded block, one single in this many may wait for an earlier nonce.
 const EARLY_ONE_IN: usize = 4;
+/// However small the block, the first such single has a place. Its refusal would keep the next block crowded, and so on for good.
+const LEAST_EARLY: usize = 2;
 
 /// How much weight a ledger's cuts have shown that they can run in time.
 #[derive(Default)]
@@ -146,7 +148,7 @@ impl Admission {
         turn.is_none_or(|turn| {
             let max_early =
                 self.max_transfers(cx) * single.weight() / reserved_for(cx, &single.bundle) / EARLY_ONE_IN;
-            self.nonces.get_or_insert_default().take(turn, max_early)
+            self.nonces.get_or_insert_default().take(turn, max_early.max(LEAST_EARLY))
         })
     }
 

@@ -2,6 +2,7 @@
 
 use sb_client::eth::{EthMethod, SignedTransaction};
 use sb_gateway::CallId;
+use sb_ledger::{BlockSize, StandardPolicy};
 use sb_protocol::{Network, action::kind::EVM};
 use sb_sim::{RawCall, Story};
 
@@ -57,4 +58,18 @@ fn senders_with_a_whole_block_of_open_nonces_do_not_stall() {
         });
         story.wait_ms(20);
     }
+}
+
+#[test]
+fn one_early_nonce_does_not_keep_a_small_block_crowded() {
+    let policy = StandardPolicy {
+        block_size: BlockSize { singles: 3, ..BlockSize::default() },
+        ..StandardPolicy::default()
+    };
+    let mut story = Story::start_with_policy(0, network(), Story::genesis(4, 1), (CASH, policy));
+    let crowd = [1, 2, 3].map(|user| story.begin_eth(CASH, raw(user, 0)));
+    crowd.into_iter().for_each(|call| assert!(matches!(story.eth_answer(call), Ok(Ok(_)))));
+    // The ledger takes it, and its cut then says that the nonce is too high.
+    let answer = story.ask_eth(CASH, raw(0, 9));
+    assert!(matches!(answer, Ok(Err(_))), "{answer:?}");
 }
