@@ -19,4 +19,5 @@ And the veto of [bug 210](210-refund-in-other-money.md) told families apart by t
 
 The audit and the independent check accept `vetoed` for just these refunds.
 
-**Tests.** `a_paid_seat_takes_no_free_one_back_without_its_holder`, `a_refund_waits_while_a_free_sale_of_its_seat_is_open`, `two_names_with_one_first_word_are_two_monies` and `a_refund_goes_by_the_event_that_its_own_part_creates`.
+**Tests.** `a_paid_seat_takes_no_free_one_back_without_its_holder`, `two_names_with_one_first_word_are_two_monies` and `a_refund_goes_by_the_event_that_its_own_part_creates`.
+No test shows the wait for an open free sale. One that was written passed without the fix too, since the hold puts the refund off as well, unless the sale is settled between the review and the hold.

@@ -124,15 +124,6 @@ fn a_paid_seat_takes_no_free_one_back_without_its_holder() {
 }
 
 #[test]
-fn a_refund_waits_while_a_free_sale_of_its_seat_is_open() {
-    let mut net = with_recording_event();
-    let gift = net.sign(&BOB, free_seat(&ALICE));
-    net.link(&[&gift]);
-    let refund = net.sign(&BOB, sale_and_refund(&ALICE, 1));
-    assert_eq!(net.link(&[&refund]).vetoes(TICKETS), [(0, Veto::NotNow)]);
-}
-
-#[test]
 fn a_refund_goes_by_the_event_that_its_own_part_creates() {
     let vetoes = |accepts: &[Name]| -> Vec<_> {
         let (mut net, mut event) = (where_bob_may_create(), recording_event());
