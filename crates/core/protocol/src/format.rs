@@ -74,6 +74,8 @@ pub mod since {
     pub const ONE_FRONTIER: u16 = 12;
     /// A cart that an open part writes lapses as a settled one does.
     pub const OPEN_CARTS_LAPSE: u16 = 12;
+    /// An archive that waits for a silent peer shows starting replicas what its disk holds.
+    pub const STARTING_REPORTS: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

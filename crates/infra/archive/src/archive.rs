@@ -293,8 +293,10 @@ impl Archive {
         let exchange = match message {
             ToArchive::Ask(ask) => {
                 let heard = self.heard_of(from.group);
-                return self
-                    .with_group(host, from.group, |group, context| group.ask(context, from, *ask, heard));
+                let may_show_disk = self.witnessing.may_show_disk(host, &self.shared);
+                return self.with_group(host, from.group, |group, context| {
+                    group.ask(context, (from, *ask), heard, may_show_disk)
+                });
             }
             ToArchive::WantConfiguration => {
                 let answer = FromArchive::Configuration(wire::encode(&self.shared.file).into());

@@ -2,18 +2,25 @@
 //!
 //! A ledger that has settled a bundle holds a mark of the builder group which covers that decision, and such a mark is
 //! only ever made of what is archived. So archives that lack it have been put back, and they warn every ledger.
+//!
+//! An archive that waits for a silent peer serves nobody, but is a witness all the same: it shows what its disk holds, and
+//! it warns. Any two intact archives include one that has all that was archived.
 
 use std::{collections::BTreeMap, task::Poll};
 
 use sb_group::{Message, Oversight, SignedMark, WitnessMessage};
 use sb_host::Host;
-use sb_protocol::{Name, Network, NodeId};
+use sb_protocol::{Name, Network, NodeId, format::since};
 use sb_replica::Heard;
 
 use crate::{
     context::Shared,
     group::{Comparison, Group},
 };
+
+/// An archive that has started gives its peers this long to be heard, besides the way. With them it serves, and its
+/// reports then say more than its disk alone can.
+const PEERS_PATIENCE_MS: u64 = 500;
 
 #[derive(Default)]
 pub(crate) struct Witnessing {
@@ -25,6 +32,8 @@ pub(crate) struct Witnessing {
     has_warned: bool,
     /// The uptime at which this incarnation began.
     pub(crate) began_ms: u64,
+    /// The uptime at which it last compared the marks with the logs.
+    ticked_ms: u64,
 }
 
 /// The last mark that a witness has shown.
@@ -82,6 +91,20 @@ impl Witnessing {
         });
     }
 
+    /// Whether this incarnation has waited in vain for a peer, and so speaks for its own disk.
+    fn misses_a_peer(&self, host: &dyn Host, shared: &Shared) -> bool {
+        let now_ms = self.ticked_ms;
+        host.format() >= since::STARTING_REPORTS
+            && now_ms >= self.began_ms + PEERS_PATIENCE_MS + 4 * shared.file.network.delay_ms
+            && shared.peers.numbers().any(|number| !shared.peers.is_heard(now_ms, number))
+    }
+
+    /// Whether it may show its disk to a group that it does not serve yet. A disk that lacks a mark is no ground for a start.
+    pub(crate) fn may_show_disk(&self, host: &dyn Host, shared: &Shared) -> bool {
+        let is_lacking = |it: &Reminder| matches!(it.finding, Finding::Short | Finding::Contradicted);
+        self.misses_a_peer(host, shared) && !self.reminders.values().any(is_lacking)
+    }
+
     /// The furthest mark of `group` that shows a loss, though the group may have made later marks since.
     pub(crate) fn lost(&self, group: Name) -> Option<Heard> {
         self.furthest(group, |it| it.finding == Finding::Contradicted || it.overlooked_in.is_some())
@@ -101,6 +124,8 @@ impl Witnessing {
     pub(crate) fn tick(&mut self, host: &mut dyn Host, shared: &Shared, groups: &mut BTreeMap<Name, Group>) {
         let (now_ms, network) = (host.uptime_ms(), &shared.file.network);
         let (mut has_lost, mut is_clear) = (false, self.has_warned);
+        self.ticked_ms = now_ms;
+        let misses_a_peer = self.misses_a_peer(host, shared);
         self.reminders.retain(|&(name, witness), reminder| {
             let Reminder { heard: Heard { mark, .. }, comparison, finding, overlooked_in } = reminder;
             let Some(group) = groups.get_mut(&name).filter(|it| !it.kept.disowns(mark)) else { return false };
@@ -127,7 +152,8 @@ impl Witnessing {
             // An emptied archive is short of every mark until the group has sent it the rest of its log.
             let is_early =
                 *finding == Finding::Short && overlooked_in.is_none() && group.is_being_refilled(now_ms);
-            if is_lacking && group.has_caught_up() && !is_early {
+            let speaks_for_disk = misses_a_peer && own.is_some() && !group.kept.grant.is_unsure;
+            if is_lacking && (group.has_caught_up() || speaks_for_disk) && !is_early {
                 let (index, is_short) = (mark.progress.position.index, *finding == Finding::Short);
                 tracing::debug!(group = %name, %witness, index, ?own, is_short, "the log lacks a mark");
                 has_lost = true;

@@ -67,9 +67,14 @@ impl Intake {
 }
 
 impl Group {
-    pub(super) fn hear_ask(&mut self, context: &mut Context, from: NodeId, ask: Ask) {
+    pub(super) fn hear_ask(&mut self, context: &mut Context, from: NodeId, ask: Ask, may_show_disk: bool) {
         let Ask { incarnation, round, request } = ask;
         if !self.is_serving(context.now_ms) {
+            if may_show_disk {
+                let report = Report { is_granted: false, ..self.report(context, incarnation, round) };
+                let message = wire::encode(&FromArchive::Starting(report.into()));
+                context.host.send(from, Channel::Replication, message.into());
+            }
             return;
         }
         let asker = self.intake.askers.remove(&from.number).filter(|it| it.incarnation == incarnation);
@@ -199,28 +204,34 @@ impl Group {
     }
 
     fn send_reports(&mut self, context: &mut Context) {
-        let Intake { askers, graft, heard, .. } = &mut self.intake;
-        for (&number, asker) in askers {
+        let mut askers = std::mem::take(&mut self.intake.askers);
+        for (&number, asker) in &mut askers {
             let is_done = asker
                 .awaited_batch
-                .take_if(|batch| graft.is_none() && context.shared.journal.is_durable(*batch))
+                .take_if(|batch| self.intake.graft.is_none() && context.shared.journal.is_durable(*batch))
                 .is_some();
             if !std::mem::take(&mut asker.is_owed_report) && !is_done {
                 continue;
             }
-            let report = Report {
-                incarnation: asker.incarnation,
-                round: asker.round,
-                archives: context.shared.peers.incarnations(),
-                holding: self.kept.holding(),
-                taken: self.end.map_or(0, |it| it.end.index()),
-                is_granted: self.kept.grant.holder == Some(asker.incarnation),
-                heard: *heard,
-                revision: context.shared.file.network.revision,
-                wall_ms: context.host.wall_ms(),
-            };
+            let report = self.report(context, asker.incarnation, asker.round);
             let message = wire::encode(&FromArchive::Report(report.into()));
             context.host.send(NodeId { group: context.group, number }, Channel::Replication, message.into());
+        }
+        self.intake.askers = askers;
+    }
+
+    /// The answer to the question `round` of a replica's `incarnation`.
+    fn report(&self, context: &Context, incarnation: u64, round: u64) -> Report {
+        Report {
+            incarnation,
+            round,
+            archives: context.shared.peers.incarnations(),
+            holding: self.kept.holding(),
+            taken: self.end.map_or(0, |it| it.end.index()),
+            is_granted: self.kept.grant.holder == Some(incarnation),
+            heard: self.intake.heard,
+            revision: context.shared.file.network.revision,
+            wall_ms: context.host.wall_ms(),
         }
     }
 }

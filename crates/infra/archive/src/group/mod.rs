@@ -149,10 +149,17 @@ impl Group {
         self.catch_up.renew(context);
     }
 
-    /// `heard` is the furthest mark of this group in the archive's other logs.
-    pub(crate) fn ask(&mut self, context: &mut Context, from: NodeId, ask: Ask, heard: Option<Heard>) {
+    /// `heard` is the furthest mark of this group in the archive's other logs. With `may_show_disk`, it answers though it
+    /// does not serve.
+    pub(crate) fn ask(
+        &mut self,
+        context: &mut Context,
+        (from, ask): (NodeId, Ask),
+        heard: Option<Heard>,
+        may_show_disk: bool,
+    ) {
         self.intake.heard = heard;
-        self.hear_ask(context, from, ask);
+        self.hear_ask(context, from, ask, may_show_disk);
     }
 
     /// Takes a message from one of its replicas, or from another archive of the set.

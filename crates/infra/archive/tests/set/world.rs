@@ -200,6 +200,7 @@ impl World {
                     self.letters.push(Letter { from: to, to: from, bytes });
                 }
             }
+            FromArchive::Starting(_) => {}
             other => panic!("nobody has asked for {other:?}"),
         }
     }

@@ -50,6 +50,9 @@ pub enum FromArchive {
     Sources(Incarnations),
     /// From format 11, a second answer to [`ToArchive::WantSources`].
     Paused(Paused),
+    /// From format 12, the answer to an [`Ask`] of an archive that does not serve yet, since it waits for a silent peer.
+    /// It has granted nothing, and nothing counts as archived by this. It only shows what is on its disk.
+    Starting(Box<Report>),
 }
 
 /// Says that nothing but pauses lies between some earlier incarnations of an archive and its present one: its process

@@ -11,7 +11,7 @@
 //! 4. **An archive grants each generation once**, and then refuses earlier ones. Only a later generation than
 //!    that of its log may cut the log back. A recovery takes the log that [`choose`] names.
 //!
-//! Any message may be lost, and an archive drops requests while it is starting or its disk is behind. So a sender
+//! Any message may be lost, and an archive grants no request while it is starting or its disk is behind. So a sender
 //! keeps at most [`WINDOW_BYTES`] unanswered, and sends again from the reported end when that stops moving.
 
 mod choice;

@@ -62,8 +62,8 @@ pub(super) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
                 .into()
         }
         Standing::Probing if unanswered.is_empty() && consensus.awaits_witness() => {
-            "a witness to show that its group has not gone back: start a builder group for a ledger, or a ledger \
-             for a builder group. If none can be, and no disk is from a backup, run `superbuilder admin vouch`"
+            "a witness to show that its group has not gone back: start two of its archives, a builder group for a \
+             ledger, or a ledger for a builder group. If none can be, and no disk is from a backup, run `superbuilder admin vouch`"
                 .into()
         }
         Standing::Probing if unanswered.is_empty() => {

@@ -9,6 +9,7 @@ mod changed_keys;
 mod clock_steps;
 mod clocks;
 mod damaged_history;
+mod dead_host;
 mod disputed_expiry;
 mod empty_builder;
 mod evm;

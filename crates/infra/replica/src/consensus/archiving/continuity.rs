@@ -187,8 +187,8 @@ impl Consensus {
 
     /// Whether it has been shown that its group had come further than its own log, or any archive's.
     pub(crate) fn may_have_gone_back_with_archives(&self) -> bool {
-        let reports = self.archives().into_iter().flat_map(|it| it.reports());
-        let ends = reports.filter_map(|(_, it)| Some(it.holding.end()?.index()));
+        let disks = self.archives().into_iter().flat_map(|it| it.disks());
+        let ends = disks.filter_map(|it| Some(it.end()?.index()));
         let furthest = ends.fold(self.log().last().index, u64::max);
         self.evidence.has_forked || furthest < self.evidence.witnessed.position.index
     }

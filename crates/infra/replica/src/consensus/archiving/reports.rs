@@ -3,7 +3,10 @@
 use sb_host::Host;
 use sb_protocol::NodeId;
 
-use super::{seats::Seat, stream::Relation};
+use super::{
+    seats::{Archives, Seat},
+    stream::Relation,
+};
 use crate::{
     Entry, Fingerprint, Generation, Heard, Mark, Payload, Position, Standing,
     archive::{End, FromArchive, Holding, Report, Request},
@@ -109,6 +112,7 @@ impl Consensus {
     ) -> Option<Mark> {
         match message {
             FromArchive::Report(report) => return self.hear_report(host, from, *report),
+            FromArchive::Starting(report) => return self.hear_starting(host, from, *report),
             FromArchive::Entries { wanted, run } => self.hear_run(host, from, wanted, run.as_deref()),
             FromArchive::Configuration(file) => self.archiving.configuration = Some(file),
             FromArchive::Sources(sources) => self.hear_sources(from, sources),
@@ -155,6 +159,30 @@ impl Consensus {
         self.judge(&holding, relation).into_iter().chain(heard).max_by_key(|it| it.progress)
     }
 
+    /// What a starting archive shows bears only on a replica that is starting too. It is judged as any report is.
+    fn hear_starting(&mut self, host: &mut dyn Host, from: NodeId, report: Report) -> Option<Mark> {
+        let (now_ms, holding) = (host.uptime_ms(), report.holding);
+        let seat = self.archives()?.seats.get(&from)?;
+        let mut earlier = seat.starting.iter().map(|it| &it.0).chain(&seat.report);
+        let is_news = report.incarnation == self.incarnation && earlier.all(|it| it.round <= report.round);
+        let is_known = seat.starting.as_ref().is_some_and(|(it, _)| it.holding == holding);
+        if !is_news || !self.wants_witnesses() || self.is_recovering() {
+            return None;
+        } else if !is_known && !self.is_believable(&holding) {
+            self.archiving.unjudged_revision = report.revision;
+            return None;
+        }
+        let heard = self.heard_in(&report, Self::lacks);
+        if let Some(end) = holding.end() {
+            self.archiving.trail.reach_back(end, self.raft.store());
+        }
+        self.archiving.archives.as_mut()?.seats.get_mut(&from)?.starting = Some((report, now_ms));
+        let relation = self.relation(holding.end());
+        let longer = self.judge(&holding, relation).into_iter().chain(heard).max_by_key(|it| it.progress);
+        self.consider_vouching(host);
+        longer
+    }
+
     /// The mark that `report` shows another group to have heard, if this group made it and a log `lacks` it.
     pub(super) fn heard_in(&self, report: &Report, lacks: impl Fn(&Self, &Mark) -> bool) -> Option<Mark> {
         let Heard { mark, signature, .. } =
@@ -181,18 +209,22 @@ impl Consensus {
 
     /// Whether most archives have answered, and none has all that the group's disks say was archived.
     pub(crate) fn have_archives_gone_back(&self) -> bool {
-        let Some(archives) = self.archives().filter(|archives| archives.most(|_| true)) else { return false };
+        let have_answered = |it: &&Archives| it.most(|_| true) || it.do_most_start_with_logs(self.turn_at_ms);
+        let Some(archives) = self.archives().filter(have_answered) else { return false };
         let archived = self.reports().map(|peer| peer.once_archived).fold(self.once_archived(), u64::max);
-        archives.reports().all(|(_, report)| report.holding.end().map_or(0, |end| end.index()) < archived)
+        archives.disks().all(|holding| holding.end().map_or(0, |end| end.index()) < archived)
     }
 
     /// Archives that have gone back themselves cannot vouch. Other groups may have gone back with them, to before
     /// bundles of which this group has a part.
+    ///
+    /// A ledger also takes the word of archives that are starting, since its singles do not need them to serve.
     fn consider_vouching(&mut self, host: &mut dyn Host) {
         let Some(archives) = self.archives().filter(|_| self.awaits_witness()) else { return };
         let can_vouch = self.archival.is_bound
             && self.local.absence != Some(Standing::Loading)
-            && archives.most(|report| report.holding.end.is_some())
+            && (archives.most(|report| report.holding.end.is_some())
+                || self.has_tail() && archives.do_most_start_with_logs(self.turn_at_ms))
             && !self.have_archives_gone_back();
         let (now_ms, hearing_ms) = (host.uptime_ms(), HEARING_MS + 2 * archives.round_trip_ms());
         self.archiving.vouch_at_ms =

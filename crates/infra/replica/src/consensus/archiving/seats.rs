@@ -8,12 +8,14 @@ use sb_protocol::{ArchiveSet, GroupKey, Keyring, NodeId, wire};
 
 use super::stream::Stream;
 use crate::{
-    archive::{Ask, Incarnations, Paused, Report, Request, SignedFence, ToArchive},
+    archive::{Ask, Holding, Incarnations, Paused, Report, Request, SignedFence, ToArchive},
     consensus::Few,
 };
 
 /// An archive that has not answered for this long is taken to be away. It is asked more than twice meanwhile.
 const SILENCE_MS: u64 = 2_500;
+/// A starting archive falls silent once it is shown a mark that it lacks, so its word lasts for only three questions.
+const STARTING_LASTS_MS: u64 = 300;
 /// A longer round trip than this is a slow archive, and must not stretch a single's wait.
 const MAX_ROUND_TRIP_MS: u64 = 300;
 /// A round's number is the uptime at which it began, with room for this many rounds in a millisecond.
@@ -36,6 +38,8 @@ pub(crate) struct Archives {
 pub(super) struct Seat {
     /// The newest. The group has signed its holding.
     pub(super) report: Option<Report>,
+    /// What it has shown [while it starts](crate::archive::FromArchive::Starting), if that is newer, and when that came.
+    pub(super) starting: Option<(Report, u64)>,
     /// The last [`Sources`](crate::archive::FromArchive::Sources) that it has told.
     pub(super) sources: Incarnations,
     /// The last that it has told.
@@ -65,7 +69,7 @@ impl Seat {
             self.report.as_ref().is_some_and(|last| !count_together((id, last), (id, &report)));
         let took_ms = now_ms.saturating_sub(report.round / ROUNDS_PER_MS);
         self.least_round_trip_ms = Some(self.least_round_trip_ms.unwrap_or(MAX_ROUND_TRIP_MS).min(took_ms));
-        (self.report, self.heard_at_ms) = (Some(report), now_ms);
+        (self.report, self.starting, self.heard_at_ms) = (Some(report), None, now_ms);
     }
 
     /// Sends the archive `id` a question from [`Archives::encode`].
@@ -112,6 +116,26 @@ impl Archives {
 
     pub(super) fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> + Clone {
         self.seats.iter().filter_map(|(&id, seat)| Some((id, seat.report.as_ref()?)))
+    }
+
+    /// The last that each archive has shown of its disk, whether or not it serves.
+    pub(super) fn disks(&self) -> impl Iterator<Item = &Holding> {
+        let shown =
+            self.seats.values().filter_map(|it| it.starting.as_ref().map(|it| &it.0).or(it.report.as_ref()));
+        shown.map(|report| &report.holding)
+    }
+
+    /// Whether some archives are starting, and with those that serve a majority have just shown a log that is their own.
+    pub(super) fn do_most_start_with_logs(&self, now_ms: u64) -> bool {
+        let has_log = |seat: &&Seat| {
+            let shown = match &seat.starting {
+                Some((report, at_ms)) => Some(report).filter(|_| now_ms < at_ms + STARTING_LASTS_MS),
+                None => seat.recent_report(now_ms),
+            };
+            shown.is_some_and(|it| it.holding.end.is_some() && !it.holding.is_unsure)
+        };
+        let with_logs = self.seats.values().filter(has_log);
+        with_logs.clone().any(|it| it.starting.is_some()) && with_logs.count() >= self.set.majority()
     }
 
     pub(crate) fn recent_reports(&self, now_ms: u64) -> impl Iterator<Item = (NodeId, &Report)> {
