@@ -239,11 +239,10 @@ pub(crate) enum Upkeep {
         /// The replica, such as payments-0/2.
         node: NodeId,
     },
-    /// Let a group that has restarted go on, though none of its witnesses can be started, or archives though one of
-    /// their set is dead.
+    /// Let what has restarted go on without the replicas, archives and witnesses that are down. It returns once that serves.
     Vouch {
-        /// The ledger, builder group or set of archives.
-        group: Name,
+        /// The ledger, builder group or set of archives. The default is all that wait.
+        group: Option<Name>,
         // Gain: the group stops waiting for witnesses that are down. Not measured. Off because only a witness can
         // tell an old disk from a current one. Turn it on if no witness can be started and you know that no disk
         // was restored. Journal: journal/bugs/05-old-disks.md.
@@ -447,7 +446,7 @@ pub(crate) async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience:
     let named = match &upkeep {
         Upkeep::Restart { groups, .. } | Upkeep::Reload { groups } => groups.clone(),
         Upkeep::Lead { node } | Upkeep::Rebuild { node } => vec![node.group],
-        Upkeep::Vouch { group, .. } => vec![*group],
+        Upkeep::Vouch { group, .. } => Vec::from_iter(*group),
         Upkeep::SpreadLeaders | Upkeep::Archive(_) => Vec::new(),
     };
     named.into_iter().try_for_each(|group| operator.check_runs(&file, group)).map_err(anyhow::Error::msg)?;
@@ -476,26 +475,15 @@ pub(crate) async fn keep_up(upkeep: Upkeep, operator: &OperatorFolder, patience:
         Upkeep::Archive(ArchiveUpkeep::Seed { group }) => {
             deploy::seed(&admin, &file, group, patience).await?
         }
-        Upkeep::Vouch { group, .. } => vouch(&admin, &file, group).await?,
+        Upkeep::Vouch { group: Some(group), .. } => deploy::vouch(&admin, &file, group, patience).await?,
+        Upkeep::Vouch { group: None, .. } => {
+            let groups = chosen(operator, &file, &[])?;
+            let stuck = deploy::vouch_where_needed(&admin, &file, &groups, patience).await?;
+            stuck.iter().for_each(|reason| note!("{reason}"));
+            return Ok(stuck.is_empty());
+        }
     }
     Ok(true)
-}
-
-/// A node that is down may be the very reason why the others wait, so it is only named.
-async fn vouch(admin: &Admin, file: &NetworkFile, group: Name) -> Result<()> {
-    ensure!(
-        file.role(group).is_some_and(|role| role != Role::Gateway),
-        "there is no ledger or builder group {group}, and no such set of archives"
-    );
-    let (mut has_any_vouched, mut has_any_refused) = (false, false);
-    for id in file.group(group) {
-        let outcome = admin.operate(id, Operation::Vouch).await.inspect_err(|error| note!("{error}"));
-        has_any_vouched |= outcome.is_ok();
-        has_any_refused |= matches!(outcome, Err(AdminError::Refused(..)));
-    }
-    ensure!(has_any_vouched || has_any_refused, "no node of {group} answers");
-    ensure!(!has_any_refused, "some nodes of {group} have refused: repeat the command");
-    Ok(())
 }
 
 async fn check_is_newest(admin: &Admin, file: &NetworkFile) -> Result<()> {

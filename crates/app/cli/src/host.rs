@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use sb_node::{HostFolder, NetworkFile, Node, NodeProcess};
+use sb_node::{HostFolder, Memento, NetworkFile, Node, NodeProcess};
 use sb_protocol::NodeId;
 
 use crate::init::Recipe;
@@ -136,24 +136,31 @@ struct Ward {
     /// When it was, or is to be, started.
     start_at: Instant,
     pause: Duration,
+    /// By this its next process can tell that its disk is the one that the last had.
+    memento: Option<Memento>,
 }
 
 impl Ward {
     fn new() -> Self {
-        Self { process: None, start_at: Instant::now(), pause: Duration::ZERO }
+        let memento = Memento::new().inspect_err(|error| {
+            tracing::warn!(
+                "a node that crashes will start as after a reboot, since it has no memento: {error}"
+            );
+        });
+        Self { process: None, start_at: Instant::now(), pause: Duration::ZERO, memento: memento.ok() }
     }
 
     fn tend(&mut self, binary: &Path, folder: &HostFolder, id: NodeId) {
         if let Some(exit) = self.process.as_mut().and_then(NodeProcess::exit_status) {
             if exit.success() {
-                *self = Self::new();
+                self.restart_after(Duration::ZERO);
             } else {
                 tracing::error!("{id} has stopped with {exit}: see {}", folder.log_file(id).display());
                 self.fail();
             }
         }
         if self.process.is_none() && self.start_at <= Instant::now() {
-            match NodeProcess::start(binary, folder, id) {
+            match NodeProcess::start(binary, folder, id, self.memento.as_ref()) {
                 Ok(process) => {
                     tracing::info!(pid = process.pid(), "started {id}");
                     self.process = Some(process);
@@ -169,6 +176,10 @@ impl Ward {
     fn fail(&mut self) {
         let was_steady = self.start_at.elapsed() > MAX_RESTART_PAUSE;
         let pause = if was_steady { POLL } else { (2 * self.pause).clamp(POLL, MAX_RESTART_PAUSE) };
-        *self = Self { process: None, start_at: Instant::now() + pause, pause };
+        self.restart_after(pause);
+    }
+
+    fn restart_after(&mut self, pause: Duration) {
+        (self.process, self.start_at, self.pause) = (None, Instant::now() + pause, pause);
     }
 }

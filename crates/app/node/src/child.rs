@@ -10,7 +10,7 @@ use std::sync::{LazyLock, mpsc};
 use rustix::process::{self, Pid, Signal};
 use sb_protocol::NodeId;
 
-use crate::HostFolder;
+use crate::{HostFolder, Memento};
 
 /// A running `superbuilder node`. Dropping it kills the process.
 #[derive(Debug)]
@@ -28,14 +28,20 @@ static SPAWNER: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
 });
 
 impl NodeProcess {
-    /// Starts the node `id` of `host`, with its output added to its log file.
-    pub fn start(binary: &Path, host: &HostFolder, id: NodeId) -> io::Result<Self> {
+    /// Starts the node `id` of `host`, with its output added to its log file. Without a `memento`, it starts as after a reboot.
+    pub fn start(
+        binary: &Path,
+        host: &HostFolder,
+        id: NodeId,
+        memento: Option<&Memento>,
+    ) -> io::Result<Self> {
+        let input = memento.map_or(Ok(Stdio::null()), Memento::hand_over)?;
         let log = OpenOptions::new().create(true).append(true).open(host.log_file(id))?;
         let mut command = Command::new(binary);
         command.arg("node").arg("--config").arg(host.config_file(id));
         command.arg("--parent").arg(std::process::id().to_string());
         // In a group of its own, so that Ctrl-C reaches only the parent.
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.stdin(input).stdout(log.try_clone()?).stderr(log).process_group(0);
         let (reply, child) = mpsc::channel();
         SPAWNER.send((command, reply)).expect("the spawner never ends");
         child.recv().expect("the spawner always answers").map(Self)

@@ -24,6 +24,7 @@ use crate::{
     exporting::{self, ExportJob},
     group::Group,
     job::{self, Finished},
+    memento::Memento,
     message::{Exchange, Hello, PeerMessage},
     other_sets::OtherSets,
     pauses::Pauses,
@@ -122,7 +123,25 @@ impl Archive {
         }
         archive.witnessing.began_ms = archive.clocks_ms[0];
         archive.begin_turn(host);
+        archive.go_on_after_crash(host);
         Ok(archive)
+    }
+
+    /// Takes a crash for a pause, if the last process's memento shows that the disk has not gone back.
+    fn go_on_after_crash(&mut self, host: &mut dyn Host) {
+        let memento = wire::decode::<Memento>(&host.take_memento()).ok();
+        let Some(memento) = memento.filter(|it| it.is_borne_out_by(&self.groups)) else { return };
+        self.pauses.add(memento.incarnation, memento.clocks_ms);
+        for (&name, group) in self.groups.iter_mut().filter(|(name, _)| memento.has_served(**name)) {
+            group.serve_soon(&Context::new(host, &mut self.shared, name));
+        }
+        self.leave_memento(host);
+    }
+
+    /// Call it before anything is told that has just become durable.
+    fn leave_memento(&self, host: &mut dyn Host) {
+        let memento = Memento::of(self.shared.peers.incarnation(), self.clocks_ms, &self.groups);
+        host.leave_memento(&wire::encode(&memento));
     }
 
     /// Takes a network file, unless it knows a later one.
@@ -196,7 +215,7 @@ impl Archive {
             return Some(format!("it is catching up with the other archives' logs of {behind}"));
         }
         let limit = match status.groups.iter().find(|(_, group)| !group.is_serving) {
-            None => "was paused, and takes part in no override".into(),
+            None => "was paused or has crashed, and takes part in no override".into(),
             Some((name, _)) if status.groups.values().any(|it| it.is_serving) => {
                 format!("does not serve {name}")
             }
@@ -453,6 +472,7 @@ impl Process for Archive {
                             .with_group(host, placed.group, |group, context| group.written(context, placed)),
                     }
                 }
+                self.leave_memento(host);
             }
             // A withdrawn group may have been added again while the job ran.
             Finished::ForGroup { name, revision, news }
@@ -476,6 +496,7 @@ impl Process for Archive {
         if now_ms >= self.tick_at_ms {
             self.tick_at_ms = now_ms + TICK_MS;
             self.stirred.extend(self.groups.keys());
+            self.leave_memento(host);
             self.warn_of_full_disk(host, now_ms);
             self.witnessing.tick(host, &self.shared, &mut self.groups);
         }

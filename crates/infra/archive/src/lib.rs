@@ -48,6 +48,7 @@ mod exporting;
 mod group;
 mod job;
 mod laying_out;
+mod memento;
 pub mod message;
 mod other_sets;
 mod pauses;

@@ -1,4 +1,4 @@
-//! The incarnations of this process that only a pause has ended.
+//! The incarnations that only a pause has ended, or a crash after which the disk was [known to be the same](crate::memento).
 
 use std::collections::VecDeque;
 

@@ -95,6 +95,15 @@ pub trait Host {
         Format::OLDEST_RUN
     }
 
+    /// Leaves a *memento* for this node's next process, in place of the last one. It is kept in the machine's memory, so it
+    /// outlasts a crash of the process but no reboot, and no copy of a disk can bring an older one back.
+    fn leave_memento(&mut self, _memento: &[u8]) {}
+
+    /// What the process just before this one has left. The next gets nothing, unless this one leaves its own.
+    fn take_memento(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
+
     /// The store that `settings` name, for one job that is spawned now, if this host can reach any.
     fn history_store(
         &mut self,

@@ -5,6 +5,8 @@
 //! The rule: hear *every* replica that may hold anything, and go on only if a majority of the voters
 //! remember all that they acknowledged. Any majority that committed an entry shares a replica with
 //! them, so the newest log among the answers holds it.
+//!
+//! Only a replica that knows its own disk to be the one that it last had can do without the silent ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -171,18 +173,33 @@ impl<'a> Probe<'a> {
 
     /// What these answers allow.
     pub fn verdict(&self) -> Verdict {
+        self.verdict_given(false)
+    }
+
+    /// The same, given whether the asker is sure that `its_disk_is_current`. It has then forgotten no vote and no entry,
+    /// as Raft demands, so a majority that remembers is enough. Their answers can still show a loss.
+    pub fn verdict_given(&self, its_disk_is_current: bool) -> Verdict {
         if self.counted().any(|answer| answer.evidence.has_forked) {
             return Verdict::Stop(Loss::Forked);
         }
         let mut unanswered = self.awaited();
         unanswered.retain(|number| !self.answers.contains_key(number));
-        if !unanswered.is_empty() {
+        let members = self.members();
+        let remembers =
+            |it: &u16| self.answers.get(it).is_some_and(|it| !it.is_unused) && !self.has_forgotten(*it);
+        let are_enough = || {
+            its_disk_is_current
+                && remembers(&self.me)
+                && members.voters.iter().filter(|it| remembers(it)).count() >= members.majority()
+        };
+        if !unanswered.is_empty() && !are_enough() {
             return Verdict::Unanswered(unanswered);
         }
-        let members = self.members();
         // With no members known, every disk is empty.
         let voters = if members.voters.is_empty() { self.awaited() } else { members.voters.clone() };
-        let replicas: Vec<u16> = voters.iter().copied().filter(|&voter| self.has_forgotten(voter)).collect();
+        let answering = &voters - &unanswered;
+        let replicas: Vec<u16> =
+            answering.iter().copied().filter(|&voter| self.has_forgotten(voter)).collect();
         let needed = (voters.len() / 2 + 1).saturating_sub(voters.len() - replicas.len());
         if needed > 0 && !Bug::IgnoreLostDisks.is_planted() {
             return Verdict::Stop(Loss::Forgotten { replicas, needed });
@@ -199,7 +216,7 @@ impl<'a> Probe<'a> {
         // A retired replica is not asked. If it still leads, it counts what the asker has forgotten.
         let may_follow_retired = |voter: &u16| !self.answers[voter].deserted.is_superset(&members.retired);
         let unaware: BTreeSet<u16> =
-            voters.into_iter().filter(|it| *it != self.me && may_follow_retired(it)).collect();
+            answering.into_iter().filter(|it| *it != self.me && may_follow_retired(it)).collect();
         if !unaware.is_empty() {
             return Verdict::Unanswered(unaware);
         }

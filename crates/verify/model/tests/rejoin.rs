@@ -86,6 +86,16 @@ fn an_override_begins_afresh() {
 }
 
 #[test]
+fn a_replica_that_knows_its_own_disk_needs_only_a_majority() {
+    let replaced = Scope { joins: 1, removals: 1, harms: &[Harm::Old], ..growing() };
+    for scope in [three(), Scope { writes: 0, elections: 2, restarts: 2, ..three() }, shrinking(), replaced] {
+        let covered = check(Scope { knows_own_disk: true, ..scope }).unwrap_or_else(|it| panic!("{it:#?}"));
+        println!("{covered:?}");
+        assert!(covered.floors_by_own_disk > 0);
+    }
+}
+
+#[test]
 fn each_part_of_the_rule_is_needed() {
     let only = |harms, scope| Scope { harms, ..scope };
     for (weakness, scope, rule) in [
@@ -96,6 +106,11 @@ fn each_part_of_the_rule_is_needed() {
         (Weakness::MarksIgnored, witnessed(), Rule::NoSilentLoss),
         (Weakness::DamageUnclaimed, only(&[Harm::Damaged], three()), Rule::NoSilentLoss),
         (Weakness::RetiredLeadersIgnored, shrinking(), Rule::NoSilentLoss),
+        (
+            Weakness::AnyDiskIsCurrent,
+            Scope { knows_own_disk: true, restarts: 1, harms: &[Harm::Old], ..three() },
+            Rule::LeadersAreComplete,
+        ),
         (Weakness::OverrideKeepsTerms, overridden(), Rule::NoNeedlessStop),
     ] {
         let found = check(Scope { weakness: Some(weakness), ..scope });

@@ -350,6 +350,12 @@ impl Story {
         self.change_conditions(id, |it| it.is_down = true);
     }
 
+    /// Kills only the process. Its machine runs on, and hands its memento to the next.
+    pub fn crash(&mut self, id: NodeId) {
+        self.world.keep_machine_up(id);
+        self.kill_with_whole_disk(id);
+    }
+
     /// Kills the next node that reaches `point`, right there.
     pub fn kill_at(&mut self, point: Point) {
         self.world.trap = Some(point);

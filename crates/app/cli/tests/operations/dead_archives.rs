@@ -10,7 +10,7 @@ use crate::archives::lose_and_recover;
 use crate::fleet::{ARCHIVE_HOSTS, Fleet};
 use crate::load::Load;
 use crate::operators::{cut_off, edit, found_with_archives_apart, open, ready, within};
-use crate::{ARCHIVES, GIVE_UP, PAYMENTS, eventually};
+use crate::{ARCHIVES, BUILDER, GIVE_UP, PAYMENTS, eventually};
 
 const NEW: Name = Name::new("payments-1");
 
@@ -227,4 +227,31 @@ async fn a_gateway_that_has_the_last_copy_of_a_single_is_not_revoked() {
 
     assert!(refusal.contains(&format!("{gateway} may have the last copy")), "{refusal}");
     assert_eq!(fleet.file(), before);
+}
+
+#[tokio::test]
+async fn beside_a_dead_host_a_new_process_needs_no_operator_and_a_reboot_needs_one_command() {
+    let mut fleet = Fleet::found(3).await;
+    let first = fleet.pay(true).await;
+    fleet.destroy(2).await;
+    for group in [ARCHIVES, PAYMENTS] {
+        fleet.admin().exit(fleet.node_on(1, group)).await.unwrap();
+        fleet.pay(true).await;
+    }
+
+    fleet.stop(1).await;
+    fleet.boot(1, "");
+    eventually("it names the command", async || {
+        let waiting =
+            fleet.admin().status(fleet.node_on(1, PAYMENTS)).await.ok()?.role.replica?.waiting_for?;
+        let are_all_up = fleet.admin().statuses(fleet.nodes_on(1)).await.values().all(Result::is_ok);
+        (are_all_up && waiting.contains("admin vouch --no-disk-is-old")).then_some(())
+    })
+    .await;
+    let in_vain =
+        fleet.run(&format!("admin vouch {BUILDER} --no-disk-is-old --patience-s 2")).await.unwrap_err();
+    assert!(!in_vain.contains("Done."), "its archives still wait: {in_vain}");
+    fleet.run_admin("vouch --no-disk-is-old").await.unwrap();
+    fleet.pay(true).await;
+    fleet.assert_applied(first).await;
 }

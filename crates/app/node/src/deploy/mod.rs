@@ -40,6 +40,7 @@ mod setup;
 mod shape;
 mod sites;
 mod standing;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -62,6 +63,7 @@ use serde::{Deserialize, Serialize};
 pub use setup::{Renewed, Setup};
 pub use shape::{EvmLedger, Shape};
 pub use sites::{SiteRisk, Sites};
+pub use vouching::{vouch, vouch_where_needed};
 
 use crate::admin::{Admin, NodeStatus, Operation};
 use crate::files::{self, InFile};

@@ -95,13 +95,26 @@ struct Copying {
 impl CatchUp {
     /// For a new incarnation of the same process. Unlike a restart, a pause is rarely a return to the past.
     pub(super) fn renew(&mut self, context: &Context) {
-        let serve_at_ms = context.now_ms + context.patience_ms(PATIENCE_MS);
-        let serve_at_ms = self.serve_at_ms.or(self.is_done.then_some(serve_at_ms));
+        let serve_at_ms = self.serve_at_ms.or(self.is_done.then(|| end_of_patience_ms(context)));
         *self = Self { serve_at_ms, ..Self::default() };
     }
 }
 
+fn end_of_patience_ms(context: &Context) -> u64 {
+    context.now_ms + context.patience_ms(PATIENCE_MS)
+}
+
 impl Group {
+    /// For a new process whose disk is known to be the last one's. It goes on as after a pause.
+    pub(crate) fn serve_soon(&mut self, context: &Context) {
+        self.catch_up.serve_at_ms = Some(end_of_patience_ms(context));
+    }
+
+    /// Whether it serves, or soon will though its peers stay silent.
+    pub(crate) fn needs_no_peer(&self) -> bool {
+        self.catch_up.is_done || self.catch_up.serve_at_ms.is_some()
+    }
+
     pub(crate) fn welcome(&mut self) {
         self.catch_up.is_welcomed = true;
     }

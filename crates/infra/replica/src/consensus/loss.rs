@@ -128,7 +128,10 @@ impl Consensus {
             return;
         }
         self.record(progress);
-        if self.floor.is_some() && matches!(self.recent_verdict(host.uptime_ms()), Verdict::Stop(_)) {
+        let now_ms = host.uptime_ms();
+        let verdict =
+            || self.with_probe(|it| it.recent_report(now_ms), |it| it.verdict_given(self.is_disk_current));
+        if self.floor.is_some() && matches!(verdict(), Verdict::Stop(_)) {
             self.leave();
             self.probe(host);
         }
@@ -155,7 +158,7 @@ impl Consensus {
     }
 
     pub(super) fn leave(&mut self) {
-        (self.floor, self.has_caught_up) = (None, false);
+        (self.floor, self.has_caught_up, self.is_disk_current) = (None, false, false);
         self.step_aside(0);
         self.raft.leader_id = raft::INVALID_ID;
     }

@@ -121,6 +121,7 @@ impl Consensus {
                 Ok(())
             }
             Operation::Vouch => {
+                self.is_disk_current = true;
                 self.vouch(host);
                 Ok(())
             }

@@ -4,6 +4,7 @@
 //! pause cannot turn into a burst of ticks, and an idle replica sleeps until its next deadline.
 
 mod archiving;
+mod current_disk;
 mod divergence;
 mod election;
 pub(crate) mod fitness;
@@ -32,6 +33,7 @@ use sb_host::{Disk, Host, Point};
 use sb_protocol::sabotage::Bug;
 
 pub use self::archiving::{Continuity, Stretch};
+pub(crate) use self::current_disk::Durable;
 use self::{
     archiving::Archiving, divergence::Comparisons, election::Election, lead::Lead, loss::LossDetector,
     outbox::Outbox, rejoin::Floor, repair::Repair,
@@ -94,6 +96,8 @@ pub(crate) struct Consensus {
     local: Local,
     /// `None` until the replica knows what it may have forgotten.
     floor: Option<Floor>,
+    /// Whether it knows that its disk is the one that it [last had](current_disk).
+    is_disk_current: bool,
     /// The uptime and the wall clock at the last look. Either leaps if the machine is put back from a snapshot.
     clocks_ms: Option<[u64; 2]>,
     evidence: Evidence,
@@ -175,6 +179,7 @@ impl Consensus {
                 lacks_frames: false,
             },
             floor: None,
+            is_disk_current: false,
             clocks_ms: None,
             evidence: Evidence::default(),
             loss_detector: LossDetector::default(),
@@ -226,6 +231,7 @@ impl Consensus {
             tracing::warn!(node = %self.config.id, "the log is damaged");
             host.reach(Point::DamageFound);
         }
+        self.compare_with_memento(host, is_damaged || self.repair.claim.is_some());
         if Bug::VoteOnOldDisk.is_planted() && !self.is_unused() {
             self.trust_disk();
         }
@@ -447,9 +453,10 @@ impl Consensus {
 
     /// Notes that a batch is durable.
     pub(crate) fn written(&mut self, host: &mut dyn Host, written: Written) {
-        let last = self.writer.written(host, written);
-        self.raft.on_persist_entries(last.index, last.term);
+        let durable = self.writer.written(host, written);
+        self.raft.on_persist_entries(durable.last.index, durable.last.term);
         self.absorb();
+        self.leave_memento(host, durable);
     }
 
     /// Drops the entries that every member's checkpoint covers and the archives have, and any beyond the bounds.

@@ -226,8 +226,8 @@ impl Consensus {
     }
 
     fn floor_from_answers(&self) -> Option<Floor> {
-        match self.with_probe(Peer::fresh_report, |probe| probe.verdict()) {
-            Verdict::Floor { term, last, commit } if self.unanswered().is_empty() => {
+        match self.with_probe(Peer::fresh_report, |probe| probe.verdict_given(self.is_disk_current)) {
+            Verdict::Floor { term, last, commit } if !self.awaits_answers() => {
                 Some(Floor { last, term, commit, is_reached: false })
             }
             _ => None,
@@ -237,6 +237,11 @@ impl Consensus {
     /// Whether it has a leader that has committed anything. One whose damaged state most replicas need never will.
     pub(crate) fn has_leader_committed(&self) -> bool {
         self.leader().is_some() && self.reports().any(|report| report.commit.term >= self.raft.term)
+    }
+
+    /// Whether it needs the answer of every member, and lacks one.
+    pub(super) fn awaits_answers(&self) -> bool {
+        !self.is_disk_current && !self.unanswered().is_empty()
     }
 
     /// The members whose answer to the probe is still missing.

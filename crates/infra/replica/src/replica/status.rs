@@ -70,7 +70,10 @@ pub(super) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
             "a peer that still has the committed log, or a recovery".into()
         }
         Standing::Probing => {
-            format!("an answer from replicas {unanswered:?}, a leader's admission, or a recovery")
+            format!(
+                "an answer from replicas {unanswered:?}, a leader's admission, or a recovery. If most replicas run, and \
+                 no disk is from a copy, `superbuilder admin vouch --no-disk-is-old` ends the wait"
+            )
         }
         Standing::CatchingUp => match (consensus.missing_index(), consensus.unreached_floor_index()) {
             (Some(index), _) => format!("a peer that has entry {index}, or a recovery"),

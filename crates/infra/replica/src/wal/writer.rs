@@ -6,7 +6,9 @@ use sb_host::{Disk, Host, Lane};
 
 use super::{Record, Runway, Segment, Summary, marker::Owner, record};
 use crate::{
-    ReplicaConfig, job,
+    ReplicaConfig,
+    consensus::Durable,
+    job,
     log::{Entry, Position},
     samples::Samples,
 };
@@ -28,7 +30,7 @@ pub(crate) struct Written {
     /// The segment as the batch left it.
     segment: Segment,
     runway: Runway,
-    last: Position,
+    durable: Durable,
 }
 
 /// Appends to the log's segments, and removes those that are no longer needed.
@@ -137,15 +139,15 @@ impl Writer {
         job::spawn(host, Lane::Log, move || Ok(LogNews::Written(batch.write(&*disk)?)));
     }
 
-    /// Notes that the batch on its way has arrived. Returns where the durable log ends.
-    pub(crate) fn written(&mut self, host: &mut dyn Host, written: Written) -> Position {
+    /// Notes that the batch on its way has arrived. Returns how far the disk has come.
+    pub(crate) fn written(&mut self, host: &mut dyn Host, written: Written) -> Durable {
         let took_ms = host.uptime_ms() - self.writing_since_ms.take().expect("a batch was on its way");
         host.observe("fsync_ms", took_ms);
         self.fsyncs_ms.push(took_ms);
         (self.durable, self.runway) = (self.durable + 1, written.runway);
         self.segments.pop_back_if(|open| open.number == written.segment.number);
         self.segments.push_back(written.segment);
-        written.last
+        written.durable
     }
 
     /// Removes the oldest segments if they hold no entry after `index`.
@@ -243,7 +245,7 @@ impl Batch {
             replaced.iter().try_for_each(|old| disk.remove(&old.file()))?;
             disk.sync_directory()?;
         }
-        Ok(Written { segment, runway, last: summary.last })
+        Ok(Written { segment, runway, durable: Durable { term: summary.term, last: summary.last } })
     }
 }
 

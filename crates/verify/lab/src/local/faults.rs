@@ -30,7 +30,7 @@ impl LocalNetwork {
     pub fn restart(&self, id: NodeId) -> Result<()> {
         let mut node = self.node(id);
         if !node.is_revoked && node.process.as_mut().is_none_or(|process| process.exit_status().is_some()) {
-            let process = NodeProcess::start(&self.site.binary, self.host_of(id), id)
+            let process = NodeProcess::start(&self.site.binary, self.host_of(id), id, None)
                 .with_context(|| format!("cannot start {id} with {}", self.site.binary.display()))?;
             *node = Node { process: Some(process), ..Node::default() };
         }

@@ -48,6 +48,8 @@ pub struct Scope {
     pub overrides: u8,
     /// Whether a node of another group is sent a mark of each commit, and answers each probe.
     pub has_witness: bool,
+    /// Whether a replica whose disk is unharmed may know that, from a memento or the operator, and so hear only a majority.
+    pub knows_own_disk: bool,
     /// A part of the rule that is left out, to show that the check can fail.
     pub weakness: Option<Weakness>,
 }
@@ -82,6 +84,8 @@ pub enum Weakness {
     RetiredLeadersIgnored,
     /// Terms do not jump with the generation.
     OverrideKeepsTerms,
+    /// Every replica takes its disk to be the one that it last had, as it would if a reboot needed no operator.
+    AnyDiskIsCurrent,
 }
 
 /// What must hold.
@@ -115,6 +119,8 @@ pub struct Covered {
     pub stops: usize,
     /// Probes that lost an entry where nothing could show it. The search ends there.
     pub unknowable_losses: usize,
+    /// Probes that gave a floor only because the replica knew its own disk.
+    pub floors_by_own_disk: usize,
 }
 
 /// Visits every state within `scope`, or stops at the first broken rule.

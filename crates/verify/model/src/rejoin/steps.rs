@@ -317,8 +317,23 @@ impl Group {
         let respondents = self.respondents(scope);
         for replica in numbers(self.running).filter(|&it| self.replicas[it].floor != Floor::Reached) {
             for answered_by in subsets(self.running).filter(|set| set & (1 << replica) != 0) {
-                let (step, outcome) =
-                    (Step::Probe { replica, answered_by }, verdicts.of(&respondents, replica, answered_by));
+                let (step, outcome) = (
+                    Step::Probe { replica, answered_by },
+                    verdicts.of(&respondents, replica, answered_by, false),
+                );
+                let is_current =
+                    !self.replicas[replica].is_harmed || scope.weakness == Some(Weakness::AnyDiskIsCurrent);
+                // Such a floor need not hold all that was committed, since the replica has forgotten nothing. The
+                // elections and the others' probes show whether that is safe.
+                if scope.knows_own_disk
+                    && is_current
+                    && outcome.floor.is_none()
+                    && self.replicas[replica].floor == Floor::None
+                    && let Some((term, last)) = verdicts.of(&respondents, replica, answered_by, true).floor
+                {
+                    covered.floors_by_own_disk += 1;
+                    next.push(self.after(step, |group| group.set_floor(replica, answered_by, term, last)));
+                }
                 match outcome.floor {
                     Some((term, last)) if last >= self.committed.last() => {
                         if !matches!(self.replicas[replica].floor, Floor::At(floor) if floor <= last) {

@@ -52,17 +52,23 @@ impl<'a> Respondents<'a> {
 }
 
 impl Verdicts {
-    pub(super) fn of(&mut self, respondents: &Respondents, me: usize, answered_by: Set) -> Outcome {
+    pub(super) fn of(
+        &mut self,
+        respondents: &Respondents,
+        me: usize,
+        answered_by: Set,
+        is_current: bool,
+    ) -> Outcome {
         let &Respondents { replicas, listed, mark, weakness, hashes } = respondents;
         let key =
             numbers(answered_by).fold(hashes[me].rotate_left(1), |key, it| key.wrapping_add(hashes[it]));
-        *self.known.entry(key).or_insert_with(|| {
+        *self.known.entry(key ^ u64::from(is_current)).or_insert_with(|| {
             let answers: Vec<_> = numbers(answered_by)
                 .map(|it| (it as u16, replicas[it].answer(listed, mark, weakness)))
                 .collect();
             let probe =
                 Probe { me: me as u16, answers: answers.iter().map(|(it, answer)| (*it, answer)).collect() };
-            let verdict = probe.verdict();
+            let verdict = probe.verdict_given(is_current);
             let floor = match verdict {
                 Verdict::Floor { term, last, .. } => Some((term as u8, (last.term as u8, last.index as u8))),
                 Verdict::Unanswered(_) | Verdict::Stop(_) => None,

@@ -80,6 +80,8 @@ impl World {
             predecessor,
             clock_error_ms: self.dice.within(0..=2 * MAX_CLOCK_ERROR_MS) as i64 - MAX_CLOCK_ERROR_MS as i64,
             running: None,
+            memento: Vec::new(),
+            still_booted_ms: None,
             life: 0,
             skew_at_start_ms: 0,
         });
@@ -146,6 +148,10 @@ impl World {
     fn start(&mut self, place: usize) {
         let booted_ms = self.now_ms.wrapping_sub(self.dice.below(5000));
         let node = &mut self.nodes[place];
+        if node.still_booted_ms.is_none() {
+            node.memento.clear();
+        }
+        let booted_ms = node.still_booted_ms.take().unwrap_or(booted_ms);
         node.life += 1;
         node.skew_at_start_ms = node.conditions.skew_ms;
         tracing::info!("{} ms: {} starts", self.now_ms, node.id);
@@ -168,6 +174,12 @@ impl World {
         });
         self.conclude(place, started);
         self.wake(place, self.now_ms);
+    }
+
+    /// Has the machine outlast the present process. Otherwise each start is one after a reboot.
+    pub(crate) fn keep_machine_up(&mut self, id: NodeId) {
+        let node = &mut self.nodes[self.places[&id]];
+        node.still_booted_ms = node.running.as_ref().map(|it| it.booted_ms);
     }
 
     /// Kills the process, if it runs. The next [`World::impose`] may start it again.

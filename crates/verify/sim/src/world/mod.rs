@@ -339,7 +339,7 @@ impl World {
     }
 
     fn host(&mut self, place: usize, booted_ms: u64) -> Turn<'_> {
-        let node = &self.nodes[place];
+        let node = &mut self.nodes[place];
         Turn {
             uptime_ms: self.now_ms.wrapping_sub(booted_ms),
             wall_ms: (EPOCH_MS + self.now_ms)
@@ -352,6 +352,7 @@ impl World {
             ),
             dice: &mut self.dice,
             disk: &node.disk,
+            memento: &mut node.memento,
             node: node.id,
             history: &self.history,
             format: self.format,

@@ -58,6 +58,10 @@ pub(crate) struct Node {
     pub(super) predecessor: Option<(usize, u64)>,
     pub(crate) clock_error_ms: i64,
     pub(super) running: Option<Running>,
+    /// What its last process has left for the next.
+    pub(super) memento: Vec<u8>,
+    /// The [`Running::booted_ms`] of a process that has ended while its machine runs on.
+    pub(super) still_booted_ms: Option<u64>,
     /// How often it has started. What was meant for an earlier life is dropped.
     pub(crate) life: u64,
     /// How far its wall clock had jumped when it last started.

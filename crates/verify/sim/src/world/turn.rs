@@ -15,6 +15,7 @@ pub(super) struct Turn<'a> {
     pub(super) stalls: Stalls<'a>,
     pub(super) dice: &'a mut Dice,
     pub(super) disk: &'a MemoryDisk,
+    pub(super) memento: &'a mut Vec<u8>,
     pub(super) node: NodeId,
     pub(super) history: &'a SharedHistory,
     pub(super) format: u16,
@@ -95,6 +96,16 @@ impl Host for Turn<'_> {
 
     fn format(&self) -> u16 {
         self.format
+    }
+
+    fn leave_memento(&mut self, memento: &[u8]) {
+        if self.is_alive() {
+            memento.clone_into(self.memento);
+        }
+    }
+
+    fn take_memento(&mut self) -> Vec<u8> {
+        std::mem::take(self.memento)
     }
 
     fn history_store(&mut self, _: &HistorySettings, _: HistoryUse) -> Option<Arc<dyn HistoryStore>> {

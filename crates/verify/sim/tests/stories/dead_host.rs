@@ -2,6 +2,7 @@
 
 use sb_client::{ApiError, api::GetStatus};
 use sb_protocol::{Name, NodeId, Status, Step};
+use sb_replica::Operation;
 use sb_sim::Story;
 
 use crate::{
@@ -113,4 +114,128 @@ fn a_ledger_that_has_gone_on_beside_starting_archives_serves_nobody_once_one_tha
     boot(&mut story, &[CASH]);
     story.wait_ms(1000);
     assert_eq!(story.balance(FEES, alice), Err(ApiError::Unavailable));
+}
+
+/// The nodes with this number, as on one of three hosts. The gateways are elsewhere.
+fn host(number: u16) -> [NodeId; 5] {
+    [CASH, FEES, TICKETS, BUILDER, ARCHIVES].map(|group| NodeId { group, number })
+}
+
+fn lose_a_host() -> Story {
+    let mut story = start();
+    host(2).into_iter().for_each(|id| story.kill(id));
+    story.wait_ms(3000);
+    land_a_bundle(&mut story);
+    story
+}
+
+#[test]
+fn beside_a_dead_host_a_crash_of_any_process_needs_no_operator() {
+    tell_each([host(0), host(1)].concat(), |id| {
+        let mut story = lose_a_host();
+        // The second comes before it has rejoined.
+        for wait_ms in [3000, 200, 3000] {
+            story.crash(id);
+            story.wait_ms(100);
+            story.boot(id);
+            story.wait_ms(wait_ms);
+        }
+        land(&mut story, fee());
+        land_a_bundle(&mut story);
+    });
+}
+
+/// The second number says how often it is started on the copy.
+#[test]
+fn a_process_that_crashes_and_finds_a_copy_of_its_disk_waits_for_the_dead_host() {
+    tell_each([(FEES, 1), (FEES, 2), (BUILDER, 1), (ARCHIVES, 1), (ARCHIVES, 2)], |(group, starts)| {
+        let (mut story, id) = (start(), NodeId { group, number: 1 });
+        let (copy, unaware) = (story.back_up(id), NodeId { group, number: 0 });
+        story.lose(move |_, from, to, _| [from, to].contains(&unaware));
+        story.wait_ms(3000);
+        land_a_bundle(&mut story);
+        host(2).into_iter().for_each(|id| story.kill(id));
+        kill(&mut story, &[GATEWAYS]);
+        for start in 0..starts {
+            story.crash(id);
+            story.wait_ms(100);
+            if start == 0 {
+                story.swap_disk(id, &copy);
+            }
+            story.boot(id);
+            story.wait_ms(1000);
+        }
+        story.heal();
+        story.wait_ms(10_000);
+        match story.replica(id) {
+            Some(replica) => assert_eq!(replica.standing, sb_replica::Standing::Probing),
+            None => assert!(!story.archive(id).unwrap().is_serving),
+        }
+    });
+}
+
+#[test]
+fn two_archives_that_crash_under_a_steady_leader_raise_no_doubt() {
+    let mut story = start();
+    kill(&mut story, &[CASH]);
+    let crashed = story.archives()[..2].to_vec();
+    crashed.iter().for_each(|&id| story.crash(id));
+    story.wait_ms(100);
+    crashed.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(4000);
+    let unsent = story.sign_payment(&Story::user(2), 60, &[FEES, TICKETS]);
+    assert_eq!(
+        story.status(unsent.bundle.id(&Story::network(&crate::THREE_LEDGERS)).unwrap()),
+        Status::Unknown
+    );
+}
+
+fn reboot_beside_a_dead_host(rebooted: &[u16]) -> Story {
+    let mut story = lose_a_host();
+    let rebooted = Vec::from_iter(rebooted.iter().copied().flat_map(host));
+    rebooted.iter().for_each(|&id| story.kill(id));
+    story.wait_ms(1000);
+    rebooted.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(5000);
+    story
+}
+
+#[test]
+fn after_a_reboot_beside_a_dead_host_the_operators_word_is_enough_and_nothing_is_lost() {
+    tell_each([&[0][..], &[1], &[0, 1]], |rebooted| {
+        let mut story = reboot_beside_a_dead_host(rebooted);
+        let awaited =
+            story.replica(NodeId { group: FEES, number: rebooted[0] }).unwrap().waiting_for.unwrap();
+        assert!(awaited.contains("admin vouch"), "{awaited}");
+        [host(0), host(1)].concat().into_iter().for_each(|id| assert!(story.operate(id, Operation::Vouch)));
+        story.wait_ms(2000);
+        assert_eq!(story.balance(FEES, SHOP), Ok(1));
+        land(&mut story, fee());
+        land_a_bundle(&mut story);
+
+        host(2).into_iter().for_each(|id| story.boot(id));
+        story.wait_ms(3000);
+        host(0).into_iter().for_each(|id| story.kill(id));
+        story.wait_ms(3000);
+        assert_eq!(story.balance(FEES, SHOP), Ok(3));
+    });
+}
+
+/// Known issue 10d. The host that runs sees just what it would if the other two had gone on without it, and the one that
+/// has rebooted were on a copy of its disk.
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn a_reboot_beside_a_dead_host_needs_no_operator() {
+    land(&mut reboot_beside_a_dead_host(&[1]), fee());
+}
+
+#[test]
+fn the_operators_word_does_not_stand_in_for_a_dead_replica_beside_an_empty_one() {
+    let (mut story, emptied) = (lose_a_host(), NodeId { group: FEES, number: 1 });
+    story.kill(emptied);
+    story.wipe(emptied);
+    story.boot(emptied);
+    story.wait_ms(3000);
+    [0, 1].into_iter().for_each(|number| _ = story.operate(NodeId { group: FEES, number }, Operation::Vouch));
+    assert_leaderless(&mut story, FEES);
 }

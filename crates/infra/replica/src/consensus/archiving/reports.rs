@@ -230,7 +230,7 @@ impl Consensus {
         self.archiving.vouch_at_ms =
             self.archiving.vouch_at_ms.or(Some(now_ms + hearing_ms)).filter(|_| can_vouch);
         if self.archiving.vouch_at_ms.is_some_and(|at_ms| now_ms >= at_ms)
-            && self.unanswered().is_empty()
+            && !self.awaits_answers()
             && self.may_start_on_archives()
         {
             self.vouch(host);
