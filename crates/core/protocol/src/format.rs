@@ -76,6 +76,8 @@ pub mod since {
     pub const OPEN_CARTS_LAPSE: u16 = 12;
     /// An archive that waits for a silent peer shows starting replicas what its disk holds.
     pub const STARTING_REPORTS: u16 = 12;
+    /// A group that saves nothing for want of its archives or witnesses says that, and not that it is overloaded.
+    pub const WAITING_SAID: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -279,7 +279,10 @@ impl Watches {
             match (status.ok(), self.by_id.get(&id)) {
                 (Some(Status::Pending(_)), _) | (_, None) => {}
                 // A doubt ends, and a new builder group's share may be put off.
-                (None, _) => untold.push(id),
+                (None, _) => {
+                    self.release_if_expired(id, time_ms);
+                    untold.push(id);
+                }
                 // It may have been saved since, and a later watcher may know that.
                 (Some(Status::Unknown), Some(watch)) if watch.round >= question.round => {
                     self.ask_again(id, time_ms)
@@ -292,6 +295,17 @@ impl Watches {
             self.next_round_ms = now_ms + ASK_AGAIN_AFTER_MS;
         }
         ended
+    }
+
+    /// A doubt may last for days. What has expired meanwhile is no load, and must not use up its sender's room.
+    fn release_if_expired(&mut self, id: BundleId, time_ms: u64) {
+        let Some(watch) = self.by_id.get_mut(&id).filter(|_| id.is_expired_at(time_ms)) else { return };
+        if let Some(sent) = watch.sender.take() {
+            self.pending.give_back(sent.origin.connection, sent.weight);
+        }
+        if watch.watchers().next().is_none() {
+            self.remove(&id);
+        }
     }
 
     /// Puts `id` back in line as a watcher's, since a client can bring this about at will.

@@ -18,7 +18,9 @@ pub enum ApiError {
         "it may or may not have been saved: send the same signed bundle again, and do not sign a new one"
     )]
     OutcomeUnknown,
-    #[error("no leader could be reached in time, and this call changed nothing: make the same call again")]
+    #[error(
+        "no leader could be reached in time, or its group waits for nodes that are down. This call changed nothing: make the same call again"
+    )]
     Unavailable,
     #[error(
         "in doubt: an undecided bundle touches this, so ask again shortly; or a restore may have given it up"

@@ -16,7 +16,7 @@ use crate::{
     history::jobs::HistoryDone,
     leader::{checker::Checkers, saving::Checking},
     overload::reads::DiskReads,
-    rollback::{MayTell, Rollback, signed_mark::Tellable},
+    rollback::{MayTell, Rollback, signed_mark::Tellable, unheard::TellableFailures},
     rpc::responder::Responder,
     state::machine::Decoded,
     time::{leader::LeaderClock, outside::Readings},
@@ -164,6 +164,7 @@ pub(crate) struct Resources {
     pub(crate) clock: LeaderClock,
     /// How many of its own commands the role has proposed.
     pub(crate) own_commands: u64,
+    pub(crate) failures: TellableFailures,
 }
 
 /// A leader's world.
@@ -306,10 +307,18 @@ impl<L: Leader> Context<'_, L> {
         self.may_tell != MayTell::All
     }
 
+    /// Whether it goes on [without a ledger](crate::rollback::unheard) on which `id` may have landed.
+    pub(crate) fn withholds_failure_of(&self, id: &BundleId) -> bool {
+        self.resources.failures.withholds(self.rollback.unheard(), id)
+    }
+
     /// Answers a call, as soon as the present state may be told.
     pub fn answer(&mut self, call: Call, mut response: Response) {
         if self.may_have_gone_back() {
             response.withhold_denials();
+        }
+        if self.rollback.unheard().is_some() && matches!(response, Response::Trouble(Trouble::NotFound)) {
+            response = Response::Trouble(Trouble::Unavailable);
         }
         if response.awaits_confirmation() && !self.resources.responder.is_unconfirmed(call) {
             self.resources.responder.answer(self.replica.applied_index(), call, response);

@@ -24,6 +24,7 @@ use crate::{
         copies::Copies,
         reads::CALL_COST,
     },
+    rollback::unheard::is_failure,
     state::{machine::Applied, second_check::SecondCheckBudget},
     time::unheard::UnheardTime,
 };
@@ -180,6 +181,14 @@ impl<L: Leader> Leadership<L> {
     ) {
         if let Some(event) = applied.event {
             self.role.applied(cx, event, proposal_id);
+        }
+        if cx.rollback.unheard().is_some() {
+            for (id, status) in &applied.outcomes {
+                if is_failure(status) && cx.withholds_failure_of(id) {
+                    cx.resources.responder.withhold_notice(id);
+                }
+            }
+            cx.resources.failures.forget_applied(&applied.outcomes);
         }
         cx.resources.responder.notify(cx.replica.applied_index(), &applied.told);
         cx.resources.responder.notify(cx.replica.applied_index(), &applied.outcomes);

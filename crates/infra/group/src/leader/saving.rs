@@ -6,13 +6,13 @@ use std::{
 };
 
 use sb_host::Point;
-use sb_protocol::{BundleId, CheckedBundle, Refusal, SignedBundle, Status};
+use sb_protocol::{BundleId, CheckedBundle, Refusal, SignedBundle, Status, format::since};
 use sb_store::StoreError;
 
 use super::{Awaited, Leadership, pulses::NextPulse};
 use crate::{
     Admitted, Applicant, BUNDLE_LOG, Call, Checked, Command, Context, Holding, Leader, Response, RoleState,
-    Rule, Sheet, SheetsFor,
+    Rule, Sheet, SheetsFor, Trouble,
     history::room::Lack,
     overload::admission::{Gathered, Saving, Terms, gather_ms},
     time::expiry::{SavingLimits, TimeVerdict},
@@ -124,6 +124,10 @@ impl<L: Leader> Leadership<L> {
         let is_overdue = |it: &NextPulse| now_ms >= it.since_ms + MAX_UNARCHIVED_MS + 4 * cx.network.delay_ms;
         let waits_for_archives = L::waits_for_archives(cx.settings);
         if waits_for_archives && self.next_pulse.as_ref().is_some_and(is_overdue) {
+            // Archives that answer and fall behind are an overload. Otherwise no client can help by sending less.
+            if !cx.replica.hears_counted_archives() && cx.host.format() >= since::WAITING_SAID {
+                return cx.answer_at_once(call, Response::Trouble(Trouble::Waiting));
+            }
             cx.host.reach(Point::Overloaded);
             return cx.answer_at_once(call, Response::Saved(vec![Err(Rule::Delay.refusal()); bundles.len()]));
         }
@@ -226,6 +230,7 @@ impl<L: Leader> Leadership<L> {
             self.role.admit(cx, &bundle, row).inspect_err(|refusal| {
                 self.overloaded_by.add(Rule::Space, matches!(refusal, Refusal::Overloaded { .. }).into());
             })?;
+            cx.resources.failures.admit(cx.rollback.unheard(), &bundle);
             let id = bundle.id;
             self.gathered.weight += bundle.weight();
             self.gathered.bundles.push(Admitted { bundle, sender });
@@ -314,6 +319,10 @@ impl<L: Leader> Leadership<L> {
         let doubted: BTreeSet<_> = verdicts.iter().flatten().copied().filter(|id| cx.doubts(id)).collect();
         // Rule 17: an expired single may have landed in a past that is lost. A builder group's answer waits out the doubt.
         let may_have_forgotten = cx.may_have_gone_back() && cx.saves_singles();
+        // One that goes on without some ledger has the gateway ask again instead, which is answered once the doubt is over.
+        let has_unheard = cx.rollback.unheard().is_some();
+        let withheld =
+            BTreeSet::from_iter(verdicts.iter().flatten().copied().filter(|id| cx.withholds_failure_of(id)));
         let closes_ledger = cx.network.departures.under_way().next().is_some();
         let mut own = outcomes.iter().peekable();
         let ran = Vec::from_iter(verdicts.iter().map(|it| own.next_if(|(id, _)| *it == Ok(*id)).is_some()));
@@ -325,10 +334,12 @@ impl<L: Leader> Leadership<L> {
             let results =
                 verdicts.iter().cloned().map(|verdict| match (verdict?, statuses.next().flatten()) {
                     (id, None) => Ok((id, Status::Pruned)),
+                    (id, Some(Status::Failed(_))) if withheld.contains(&id) => Ok((id, Status::Pruned)),
                     (id, Some(Status::Unknown)) if doubted.contains(&id) => Ok((id, Status::Unknown)),
                     (id, Some(Status::Unknown)) if unfit.contains_key(&id) => Err(unfit[&id].clone()),
                     (id, Some(status @ (Status::Unknown | Status::Never | Status::Pruned))) => {
                         match limits.refusal(&id, status) {
+                            Refusal::Expired if has_unheard => Ok((id, Status::Pruned)),
                             Refusal::Expired if may_have_forgotten => Ok((id, Status::Unknown)),
                             // It may have been checked just before its ledger was closed. Sent again, it is told so.
                             crate::CLOCKS_DISAGREE if closes_ledger && !limits.has_passed(&id, status) => {

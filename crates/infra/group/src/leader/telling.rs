@@ -21,7 +21,8 @@ impl<L: Leader> Leadership<L> {
         watch: bool,
     ) {
         let retry = Request::Status { ids: ids.clone(), watch };
-        let asked: Vec<_> = ids.iter().map(|id| (cx.is_home(id), cx.doubts(id))).collect();
+        let asked: Vec<_> =
+            ids.iter().map(|id| (cx.is_home(id), cx.doubts(id), cx.withholds_failure_of(id))).collect();
         ids.retain(|id| cx.is_home(id));
         self.close_soon(cx, &ids);
         self.tell(cx, (call, Some(retry)), (ids, &mut &[][..]), watch, move |statuses| {
@@ -30,11 +31,13 @@ impl<L: Leader> Leadership<L> {
                 read => read.map(Ok),
             };
             let mut statuses = statuses.map(alone).collect::<Result<Vec<_>, _>>()?.into_iter();
-            let told =
-                asked.iter().map(|&(is_home, is_doubted)| match is_home.then(|| statuses.next()).flatten() {
+            let told = asked.iter().map(|&(is_home, is_doubted, is_withheld)| {
+                match is_home.then(|| statuses.next()).flatten() {
                     Some(Ok(Status::Unknown)) if is_doubted => Err(NoStatus::InDoubt),
+                    Some(Ok(Status::Failed(_))) if is_withheld => Err(NoStatus::Unavailable),
                     status => status.unwrap_or(Err(NoStatus::NotItsHome)),
-                });
+                }
+            });
             Ok(Response::Statuses(told.collect()))
         });
     }
@@ -57,10 +60,11 @@ impl<L: Leader> Leadership<L> {
 
     pub(super) fn tell_cancelled(&mut self, cx: &mut Context<L>, call: Call, id: BundleId) {
         self.close_soon(cx, &[id]);
-        let is_doubted = cx.doubts(&id);
+        let (is_doubted, is_withheld) = (cx.doubts(&id), cx.withholds_failure_of(&id));
         self.tell(cx, (call, None), (vec![id], &mut &[][..]), false, move |statuses| {
             match statuses.next().expect("one was asked for")? {
                 Status::Unknown if is_doubted => Ok(Response::Trouble(Trouble::InDoubt)),
+                Status::Failed(_) if is_withheld => Ok(Response::Trouble(Trouble::Unavailable)),
                 status => Ok(Response::Cancelled(CancelOutcome::Status(status))),
             }
         });

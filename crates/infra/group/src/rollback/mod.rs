@@ -18,6 +18,7 @@
 //! | [`start_check`]: waits for a witness after a start | [`witnessing`]: takes their marks, and answers their checks |
 //! | [`continuity`]: asks all witnesses if its archives restart | [`reminders`]: shows marks to a silent group |
 //! | [`warnings`]: heeds archives that have lost entries | [`silences`]: keeps the mark from before a silence |
+//! | [`unheard`]: goes on without the ledgers that are down | |
 
 mod continuity;
 mod marking;
@@ -26,6 +27,7 @@ pub(crate) mod reminders;
 pub(crate) mod signed_mark;
 mod silences;
 mod start_check;
+pub(crate) mod unheard;
 mod warnings;
 pub(crate) mod witness;
 mod witnessing;
@@ -42,6 +44,7 @@ use self::{
     signed_mark::CheckedMarks,
     silences::Silences,
     start_check::{Answer, StartCheck},
+    unheard::Unheard,
     warnings::Warnings,
 };
 use crate::{
@@ -121,6 +124,8 @@ struct Lead {
     silences: Silences,
     /// Whether the group may have been rolled back with its archives.
     is_in_doubt: bool,
+    /// Present from when it goes on in that doubt, until the doubt is over.
+    unheard: Option<Unheard>,
 }
 
 impl Rollback {
@@ -154,6 +159,11 @@ impl Rollback {
         } else {
             MayTell::All
         }
+    }
+
+    /// The ledgers without which it goes on, if it leads a builder group that does so.
+    pub(crate) fn unheard(&self) -> Option<&Unheard> {
+        self.lead.as_ref()?.unheard.as_ref()
     }
 
     /// The witnesses that have shown a mark under a key which `network` lacks.
@@ -258,6 +268,7 @@ impl Rollback {
             }
         }
         self.overhear(scope, route, message)
+            && self.unheard().is_none_or(|it| !it.ledgers.contains(&route.peer.group))
     }
 
     fn hear_shown<C: RoleState>(&mut self, scope: &mut Scope<C>, route: &Route, shown: SignedMark) {

@@ -464,6 +464,8 @@ pub enum Trouble {
     Rejected,
     /// The answer to a query is [longer](Request::answer_bytes_for) than its cost allows.
     TooLong,
+    /// From format 12: the group has saved nothing of the call, since it waits for archives or witnesses that are down.
+    Waiting,
 }
 
 /// What a cancellation came to.

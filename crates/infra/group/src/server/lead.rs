@@ -53,6 +53,7 @@ impl<L: Leader> Server<L> {
             reads: Default::default(),
             clock,
             own_commands: 0,
+            failures: Default::default(),
         };
         let cx = &mut Context {
             host,
@@ -99,6 +100,9 @@ impl<L: Leader> Server<L> {
             group, settings, replica, lead, time: Timekeeping { readings, .. }, key, rollback, ..
         } = self;
         let (lead, resources) = lead.as_mut()?;
+        if resources.failures.follow(rollback.unheard()) {
+            resources.responder.withhold_what_is_ready();
+        }
         Some(act(
             lead,
             &mut Context {

@@ -7,7 +7,10 @@ use sb_replica::Standing;
 use super::Server;
 use crate::{
     Leader, Message, SignedMark,
-    rollback::signed_mark::{OwnMarks, Tellable},
+    rollback::{
+        signed_mark::{OwnMarks, Tellable},
+        unheard::is_failure,
+    },
 };
 
 /// The most answers to polls that wait for a majority to confirm them. Gateways poll again.
@@ -43,7 +46,12 @@ impl<L: Leader> Server<L> {
         }
         let (network, mut marks) = (&self.newest.network, OwnMarks::default());
         let tellable = Tellable::of(network, &self.replica).to_gateways;
-        while let Some(poll) = self.unconfirmed_polls.pop_front_if(|it| it.index <= tellable) {
+        while let Some(mut poll) = self.unconfirmed_polls.pop_front_if(|it| it.index <= tellable) {
+            if let Some((_, resources)) = &self.lead {
+                poll.outcomes.retain(|(id, status)| {
+                    !is_failure(status) || !resources.failures.withholds(self.rollback.unheard(), id)
+                });
+            }
             marks.renew(&self.key, network, &self.replica);
             Message::Polled { outcomes: poll.outcomes, mark: marks.covering(poll.index) }
                 .send(host, poll.gateway);

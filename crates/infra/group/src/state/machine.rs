@@ -22,6 +22,7 @@ use crate::{
     Command, Configuration, Deadline, Format8, OutsideTime, SealCheck, Sheet, SheetsFor, Statuses, Tidy,
     Unfinished, Witness,
     recovery::given_up::GivenUp,
+    rollback::unheard::LinkHistory,
     state::{command::has_sheets, format::Head, migrate, second_check::find_unsigned},
     time::running::{Horizon, RunningTime, TimeBounds},
 };
@@ -55,6 +56,11 @@ pub trait RoleState: Sized + Send + 'static {
     /// Its name, if it is a ledger's.
     fn ledger(&self) -> Option<Name> {
         None
+    }
+
+    /// The ledgers that are in a link which has yet to end, if it is a builder group's.
+    fn ledgers_in_open_link(&self) -> Vec<Name> {
+        Vec::new()
     }
 
     /// Learns the format that a revision names, before any command or checkpoint in that format.
@@ -313,6 +319,8 @@ pub struct GroupMachine<C: RoleState> {
     pub(crate) signature_code: Cell<SignatureCode>,
     /// Not part of the state: the last key that the role has been told to [use](RoleState::use_key).
     pub(crate) later_key: Option<PublicKey>,
+    /// Not part of the state: what this replica has seen of links since it loaded that.
+    pub(crate) link_history: RefCell<LinkHistory>,
 }
 
 /// An entry whose bundles need not be decoded: it is a leader's own, or a worker has been asked to do that.
@@ -364,6 +372,7 @@ impl<C: RoleState> GroupMachine<C> {
             decoded: RefCell::default(),
             signature_code: Cell::default(),
             later_key: None,
+            link_history: RefCell::default(),
         })
     }
 

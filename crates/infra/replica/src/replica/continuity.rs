@@ -10,7 +10,22 @@ impl<M: Machine> Replica<M> {
         self.is_stirred |= self.consensus.trust_archives(named, is_strict) && self.has_started;
     }
 
-    /// Whether most of those still run.
+    /// Has these `incarnations` count too, in place of the last that it was given, for as long as it leads.
+    pub fn count_provisionally(&mut self, incarnations: Incarnations) {
+        self.is_stirred |= self.consensus.count_provisionally(incarnations);
+    }
+
+    /// The log up to here is known to have been archived, so a past that its group has forgotten had it too.
+    pub fn settled_index(&self) -> u64 {
+        self.consensus.settled_index()
+    }
+
+    /// Whether a majority of the archives that count have answered lately.
+    pub fn hears_counted_archives(&self) -> bool {
+        self.consensus.hears_counted_archives()
+    }
+
+    /// Whether most of those that its state names still run.
     pub fn continuity(&self) -> Continuity {
         self.consensus.continuity()
     }

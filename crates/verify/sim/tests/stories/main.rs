@@ -78,6 +78,7 @@ mod struck_archives;
 mod tails;
 mod two_histories;
 mod two_voters;
+mod unheard_ledgers;
 mod unknown_keys;
 mod unprotected;
 mod witnesses;

@@ -1,9 +1,6 @@
 //! An archive that is paused may be on a snapshot of its memory. A leader that has led through the pause goes on.
 
-use sb_client::{
-    ApiError,
-    api::{GetStatus, WaitForOutcome},
-};
+use sb_client::{ApiError, api::GetStatus};
 use sb_group::Message;
 use sb_protocol::{BundleId, NodeId, Status};
 use sb_sim::{ResumedClocks, Story};
@@ -49,8 +46,8 @@ fn assert_awaits_cash(story: &mut Story) {
     assert!(troubles.iter().any(|it| it.contains("until payments-0 can show")), "{troubles:?}");
     let signed = story.sign(&Story::user(1), 600, buy_seats(Story::user(1).address(), FEES, 1, 1));
     let id = signed.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
-    assert!(story.send(&signed).is_err());
-    assert!(story.ask(0, WaitForOutcome { id, timeout_ms: Some(3000) }).is_err());
+    assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
+    buy(story, FEES);
 }
 
 #[test]
@@ -90,7 +87,7 @@ fn bundles_go_on_after_most_archives_are_paused_together_while_a_ledger_is_down(
 
 /// The paused replica and the dead one may have had another lead meanwhile, and the paused machine have been rolled back.
 #[test]
-fn bundles_wait_for_every_ledger_if_the_leader_or_its_majority_was_paused_too() {
+fn denials_wait_for_every_ledger_if_the_leader_or_its_majority_was_paused_too() {
     tell_each([true, false], |is_leader| {
         let mut story = lose_a_site_and_a_ledger();
         let leader = story.leader(BUILDER);
@@ -102,7 +99,7 @@ fn bundles_wait_for_every_ledger_if_the_leader_or_its_majority_was_paused_too() 
 }
 
 #[test]
-fn bundles_wait_for_every_ledger_if_the_clock_of_an_archive_has_leapt_while_a_site_is_down() {
+fn denials_wait_for_every_ledger_if_the_clock_of_an_archive_has_leapt_while_a_site_is_down() {
     tell_each([0, 2500], |pause_ms| {
         let mut story = lose_a_site_and_a_ledger();
         let archive = story.archives()[0];

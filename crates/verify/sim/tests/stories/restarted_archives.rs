@@ -176,13 +176,18 @@ fn after_a_power_cut_singles_go_on_without_the_builder_group() {
 }
 
 #[test]
-fn after_a_power_cut_bundles_wait_for_every_ledger_or_for_the_operator() {
+fn after_a_power_cut_only_denials_wait_for_every_ledger_or_for_the_operator() {
     tell_each([false, true], |does_it_return| {
         let mut story = cut_the_power(&[]);
         pay_a_fee(&mut story);
         let leader = story.leader(BUILDER);
         let troubles = story.troubles(leader);
         assert!(troubles.iter().any(|it| it.contains("until payments-0 can show")), "{troubles:?}");
+        story.wait_ms(1000);
+        crate::dead_host::land_a_bundle(&mut story);
+        let unsent = story.sign_payment(&Story::user(2), 60, &[FEES, TICKETS]);
+        let id = unsent.bundle.id(&Story::network(&THREE_LEDGERS)).unwrap();
+        assert_eq!(story.ask(0, GetStatus { id }), Err(ApiError::Unavailable));
         if does_it_return {
             boot(&mut story, &[CASH])
         } else {

@@ -86,8 +86,13 @@ impl Consensus {
 
     /// Like [`by_majority`](super::seats::Archives::by_majority), among the archives that count for what is archived.
     pub(super) fn by_counted_majority(&self, figure: impl Fn(&Report) -> Option<u64>) -> Option<u64> {
-        let counts = |id, report: &Report| !self.archiving.trust.is_strict || self.trusts(id, report);
+        let counts = |id, it: &Report| self.counts_for_good(id, it) || self.counts_provisionally(id, it);
         self.archives()?.by_majority_of(|id, report| figure(report).filter(|_| counts(id, report)))
+    }
+
+    /// Whether `report` counts for every replica and every lead.
+    pub(super) fn counts_for_good(&self, id: NodeId, report: &Report) -> bool {
+        !self.archiving.trust.is_strict || self.trusts(id, report)
     }
 
     fn most_trusted(&self, test: impl Fn(&Report) -> bool) -> bool {

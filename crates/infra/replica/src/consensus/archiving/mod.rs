@@ -5,6 +5,7 @@ mod later_generations;
 mod orders;
 mod pauses;
 mod protection;
+mod provisional;
 mod recovery;
 mod reports;
 mod resuming;
@@ -22,7 +23,10 @@ use sb_protocol::{ArchiveSet, GroupKey, Keyring, Name};
 pub use self::continuity::Continuity;
 pub(crate) use self::seats::Archives;
 pub use self::tail::Stretch;
-use self::{continuity::Trust, pauses::SteadyLead, protection::Fences, recovery::Attempt, trail::Trail};
+use self::{
+    continuity::Trust, pauses::SteadyLead, protection::Fences, provisional::Provisional, recovery::Attempt,
+    trail::Trail,
+};
 use super::Consensus;
 use crate::{Heard, Recovery, archive::End};
 
@@ -32,6 +36,7 @@ pub(super) struct Archiving {
     archives: Option<Archives>,
     trail: Trail,
     trust: Trust,
+    provisional: Provisional,
     steady_lead: Option<SteadyLead>,
     /// Most archives have this log up to here. It is 0 until that is known of any entry.
     archived: u64,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use sb_protocol::sabotage::Bug;
 
-use super::stream::Relation;
+use super::{seats::is_recent, stream::Relation};
 use crate::{Barrier, Mark, Payload, Protection, archive::Report, consensus::Consensus, message::Archived};
 
 /// The group is unprotected once an entry or a barrier has waited for this long, and a round trip.
@@ -41,13 +41,28 @@ struct Check {
 impl Consensus {
     /// Most archives have the log up to here, or 0 if that is not known of any entry.
     pub(crate) fn archived_index(&self) -> u64 {
+        self.archiving.archived.max(self.provisional_index())
+    }
+
+    /// The same, by trusted archives alone. Operators' commands go by this, so that no change ends a doubt.
+    pub(crate) fn surely_archived_index(&self) -> u64 {
         self.archiving.archived
+    }
+
+    /// The log up to here is known to have been archived, so every other past of the group has it too.
+    pub(crate) fn settled_index(&self) -> u64 {
+        self.archived_index().max(self.once_archived())
+    }
+
+    /// Whether a majority of archives that count have answered lately.
+    pub(crate) fn hears_counted_archives(&self) -> bool {
+        self.by_counted_majority(|report| is_recent(report, self.turn_at_ms).then_some(0)).is_some()
     }
 
     /// Other groups may hear of nothing beyond this index.
     pub(crate) fn tellable_index(&self) -> u64 {
         if self.archival.is_bound && !Bug::TellBeforeArchived.is_planted() {
-            self.archiving.archived
+            self.archived_index()
         } else {
             u64::MAX
         }
@@ -61,11 +76,11 @@ impl Consensus {
 
     /// How far most archives have told this replica that they have its log. Entries of an earlier generation count
     /// only together with the one that began this, or a later recovery could prefer another log.
-    fn reported_index(&self) -> u64 {
+    pub(super) fn reported_index(&self) -> u64 {
         self.by_counted_majority(|report| self.matched_index(report)).unwrap_or(0)
     }
 
-    fn matched_index(&self, report: &Report) -> Option<u64> {
+    pub(super) fn matched_index(&self, report: &Report) -> Option<u64> {
         let Relation::Within(index) = self.relation(report.holding.end()) else { return None };
         (report.holding.fence.generation <= self.generation() && index >= self.archival.recovered_at.index)
             .then_some(index)
@@ -78,7 +93,11 @@ impl Consensus {
     }
 
     pub(super) fn count_archived(&mut self) {
-        self.archiving.archived = self.archiving.archived.max(self.reported_index());
+        let index =
+            |id, report: &Report| self.matched_index(report).filter(|_| self.counts_for_good(id, report));
+        let reported = self.archives().and_then(|it| it.by_majority_of(index));
+        self.archiving.archived = self.archiving.archived.max(reported.unwrap_or(0));
+        self.raise_provisional_index();
         let mut reports = self.archives().into_iter().flat_map(|it| it.recent_reports(self.turn_at_ms));
         let is_ordered =
             self.archiving.is_seeding_ordered && reports.any(|(_, report)| self.needs_seed(report));
@@ -115,7 +134,7 @@ impl Consensus {
     /// Since when an entry or a barrier has waited for the archives. Only a replica that ships knows.
     pub(super) fn waiting_since_ms(&self) -> Option<u64> {
         let shipping_since_ms = self.archiving.shipping_since_ms?;
-        let entry_ms = self.archiving.trail.passed_at_ms(self.archiving.archived);
+        let entry_ms = self.archiving.trail.passed_at_ms(self.archived_index());
         let barrier_ms = self.archiving.fences.checks.front().map(|check| check.since_ms);
         Some(entry_ms.into_iter().chain(barrier_ms).min()?.max(shipping_since_ms))
     }
@@ -135,6 +154,7 @@ impl Consensus {
             Some(archives) if !self.archival.is_bound || archives.most(|it| self.needs_seed(it)) => {
                 Protection::NeedsSeeding
             }
+            Some(_) if self.provisional_index() > self.archiving.archived => Protection::Unprotected,
             Some(_) if self.archiving.archived == 0 || self.is_unprotected() => Protection::Unprotected,
             Some(_) => Protection::Protected,
         }
@@ -185,7 +205,7 @@ impl Consensus {
                 && !matches!(self.relation(end), Relation::Ahead | Relation::Parted)
         };
         let round = self.by_counted_majority(|it| shows_nothing_new(it).then_some(it.round));
-        let (archived, fences) = (self.archiving.archived, &mut self.archiving.fences);
+        let (archived, fences) = (self.archived_index(), &mut self.archiving.fences);
         while let Some(check) =
             fences.checks.pop_front_if(|it| Some(it.round) < round || it.last_index < archived)
         {
@@ -195,7 +215,7 @@ impl Consensus {
 
     /// A leader that the archives do not hear can pass a check only by an entry that its followers ship.
     pub(super) fn give_helpers_an_entry(&mut self) {
-        let is_idle = self.archiving.archived == self.log().last().index;
+        let is_idle = self.archived_index() == self.log().last().index;
         if is_idle
             && self.archiving.is_help_wanted
             && !self.archiving.fences.checks.is_empty()

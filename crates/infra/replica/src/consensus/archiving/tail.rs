@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::stream::Relation;
 use crate::{
-    Entry, Payload, Position, RecoveryStep,
+    Continuity, Entry, Payload, Position, RecoveryStep,
     archive::{Report, Run, SignedEnd},
     consensus::{Consensus, MAX_BACKLOG_BYTES},
 };
@@ -46,7 +46,14 @@ impl Consensus {
     /// The index up to which the archives need the log no more, and nor do the gateways. After a restart with no
     /// archives, only the log itself can say where the tail begins.
     pub(in crate::consensus) fn dispensable_index(&self) -> u64 {
-        self.archived_index().min(if self.has_tail() { self.archival.archived } else { u64::MAX })
+        if self.has_tail() {
+            self.archived_index().min(self.archival.archived)
+        } else {
+            // A leader that counts archives provisionally tells its followers how far they have come only by its log.
+            let archives = self.archives().filter(|_| self.continuity() == Continuity::Broken);
+            let held = archives.and_then(|it| it.by_majority(|report| self.matched_index(report)));
+            self.archived_index().max(held.unwrap_or(0).min(self.archival.archived))
+        }
     }
 
     pub(super) fn log_start_of_tail(&mut self, host: &dyn Host) {
