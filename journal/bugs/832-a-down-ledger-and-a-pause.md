@@ -1,0 +1,19 @@
+# With one ledger down, a pause of two hosts stopped all bundles
+
+Found by: an independent test of the known issues, on real processes. It was known issues 10b, 10c and 10f, and part of 711.
+
+**How it showed.** A ledger with no part in any bundle was down. Two hosts were paused for 3 s. From then on, 40 of 40 bundles between two healthy ledgers were refused as overloaded, until the operator vouched.
+
+**Cause.** Rule 17. A builder group whose archives may have been put back with it counted nothing as archived until it had heard every ledger.
+
+**Fix.** Once every ledger and gateway within reach has borne its log out, the leader counts the restarted archives for its own lead, and withholds only what the silent ledger may know. `rollback/unheard.rs` has the rule.
+From format 12, a group that does wait answers 2002, and not "overloaded".
+
+**Tests.** The stories in `unheard_ledgers.rs`, and the model check of the same name. Three stories asserted the wait, and now assert that bundles land and denials wait:
+`after_a_power_cut_only_denials_wait_for_every_ledger_or_for_the_operator`, and the two in `paused_archives.rs` that begin with `denials_wait`.
+
+**Given up.** If the builder group, its archives, the gateways and every running ledger are really put back, and only the silent ledger knows, new bundles are confirmed. The group stops when that ledger returns, and the restore loses them, as it does singles.
+A forgotten bundle with no part on that ledger can end otherwise than it was told.
+
+**Left.** All bundles still wait if the silent ledger was in a link that is not known to have ended before the doubt. Expected failure: `bundles_go_on_without_a_ledger_that_has_gone_down_in_a_link_as_the_archives_restarted`.
+While the doubt lasts, a change of the builder's leader costs 1.5 s more, and the failures of bundles that the last leader took read as `unavailable`.
