@@ -11,6 +11,7 @@ From format 12, a group that does wait answers 2002, and not "overloaded".
 
 **Tests.** The stories in `unheard_ledgers.rs`, and the model check of the same name. Three stories asserted the wait, and now assert that bundles land and denials wait:
 `after_a_power_cut_only_denials_wait_for_every_ledger_or_for_the_operator`, and the two in `paused_archives.rs` that begin with `denials_wait`.
+`without_archives_bundles_are_refused_at_once_and_land_within_5_s_of_their_return` now expects 2002 in place of 1013.
 
 **Given up.** If the builder group, its archives, the gateways and every running ledger are really put back, and only the silent ledger knows, new bundles are confirmed. The group stops when that ledger returns, and the restore loses them, as it does singles.
 A forgotten bundle with no part on that ledger can end otherwise than it was told.

@@ -11,8 +11,8 @@ use sb_client::{
 use sb_group::{Message, NotedSingle, RecoveryStatus, Request, WitnessMessage};
 use sb_host::MemoryDisk;
 use sb_protocol::{
-    BundleId, Certificate, Decision, Failure, Name, Network, NodeId, PartStatus, Reason, Refusal,
-    SignedBundle, Status, Step,
+    BundleId, Certificate, Decision, Failure, Name, Network, NodeId, PartStatus, Reason, SignedBundle,
+    Status, Step,
 };
 use sb_replica::Operation;
 use sb_sim::Story;
@@ -604,7 +604,7 @@ fn without_archives_bundles_are_refused_at_once_and_land_within_5_s_of_their_ret
     kill(&mut story, &[ARCHIVES]);
     story.wait_ms(60_000);
     let (signed, sent_ms) = (purchase(&mut story, 2), story.now_ms());
-    assert!(matches!(story.send(&signed), Err(ApiError::Refused(Refusal::Overloaded { .. }))));
+    assert_eq!(story.send(&signed), Err(ApiError::Unavailable));
     assert!(story.now_ms() < sent_ms + 100);
 
     boot(&mut story, &[ARCHIVES]);
