@@ -12,6 +12,7 @@ Without rounds the same happened to a part that had landed beside one that staye
 **Cost.** Statuses stay for as long as their block, and so do all that expire later. Housekeeping reads the unfinalized places once a second.
 
 **Tests.** `the_retention_of_a_part_that_a_round_has_landed_begins_when_its_link_ends` and `a_part_that_has_landed_is_kept_while_another_of_its_block_is_open`.
+`a_bundle_has_a_receipt_though_its_builder_group_lacks_its_archives_for_longer_than_the_retention` is the case of known issue 33b in which the link has not ended.
 
 ## What is left
 
@@ -20,3 +21,5 @@ Known issue 33a stays open: one ledger has finalized its block, and prunes it be
 - Every ledger waits with its pruning for all others. One ledger that is down would then fill every disk, which the builder group sets links aside to avoid.
 - The builder group already keeps such a link, with each ledger's places. To make a receipt it lacks only the other ledgers' signed headers. It would have to fetch and log those, and keep the link and its statuses for a retention after the last ledger has settled.
   That needs a new request and a new command, and is the way to try.
+
+The same would mend the rest of 33b, in which the ledgers have finalized a link, and its builder group then cannot answer for longer than their retention.

@@ -1,4 +1,7 @@
 //! `sb_simulate`: what each of a bundle's parts would do now.
+//!
+//! Ledgers answer at different moments, so one may show a bundle that another does not yet. A part's failure was true at its
+//! moment. But a success on several ledgers counts only if all of them repeat it, when asked after the last first answer.
 
 use std::sync::Arc;
 
@@ -10,7 +13,7 @@ use sb_execution::{Footprint, PartKeys, Rules, Verdict, kinds::review_refunds};
 use sb_group::{Request, Response};
 use sb_protocol::{AsOf, Bundle, Failure, Name, Network, Reason, Veto};
 
-use super::{Heard, MISFIT, Plan, encoded_bytes, evm};
+use super::{Heard, MISFIT, Plan, SHORT_ANSWER_BYTES, encoded_bytes, evm, reply};
 use crate::GatewayConfig;
 
 /// Who runs a part.
@@ -37,29 +40,68 @@ pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, A
     bundle.check_form(&config.network)?;
     config.rulebook.check(&config.network, &bundle)?;
     bundle.check_new(&config.network)?;
-    let parts: Vec<_> =
-        bundle.ledgers().into_iter().map(|ledger| Part::new(config, &bundle, ledger)).collect();
-    let questions = parts.iter().map(|part| (part.ledger, part.request(&bundle))).collect();
-    let network = config.network.clone();
-    let sequel = move |heard: Vec<Heard>| {
-        Ok(Plan::Time(Box::new(move |time_ms| {
-            let parts = parts.into_iter().map(|part| (time_ms(part.ledger), part)).collect();
-            Plan::compute(heard.iter().map(encoded_bytes).sum(), move || {
-                judge(&network, &bundle, parts, heard)
-            })
-        })))
-    };
-    Ok(Plan::Ask(questions, Box::new(sequel)))
+    let parts = || Vec::from_iter(bundle.ledgers().into_iter().map(|it| Part::new(config, &bundle, it)));
+    let first = parts();
+    let again = (first.len() > 1).then(parts);
+    Ok(Simulator { network: config.network.clone(), bundle, unjudged: Vec::new() }.look(first, again))
+}
+
+struct Simulator {
+    network: Arc<Network>,
+    bundle: Bundle,
+    /// The looks so far, but for one that is known to have succeeded.
+    unjudged: Vec<Look>,
+}
+
+/// What each ledger has answered once. Each part comes with its ledger's time, if that is known.
+struct Look {
+    parts: Vec<(Option<u64>, Part)>,
+    heard: Vec<Heard>,
+}
+
+impl Simulator {
+    /// Asks about the `parts`, and then about those to try `again`, unless one has failed.
+    fn look(mut self, parts: Vec<Part>, again: Option<Vec<Part>>) -> Plan {
+        let questions = parts.iter().map(|part| (part.ledger, part.request(&self.bundle))).collect();
+        let sequel = move |heard: Vec<Heard>| {
+            Ok(Plan::Time(Box::new(move |time_ms| {
+                let parts = parts.into_iter().map(|part| (time_ms(part.ledger), part)).collect();
+                self.unjudged.push(Look { parts, heard });
+                self.go_on(again)
+            })))
+        };
+        Plan::Ask(questions, Box::new(sequel))
+    }
+
+    fn go_on(mut self, again: Option<Vec<Part>>) -> Result<Plan, ApiError> {
+        let bytes = self.unjudged.iter().flat_map(|look| &look.heard).map(encoded_bytes).sum();
+        let Some(parts) = again else {
+            return Plan::compute(bytes, move || self.judge().map(Reply::Simulate));
+        };
+        if bytes <= SHORT_ANSWER_BYTES {
+            let first = self.judge()?;
+            if first.failure.is_some() {
+                return reply(Reply::Simulate(first));
+            }
+        }
+        Ok(self.look(parts, None))
+    }
+
+    /// What the first look that has not succeeded comes to, or else the last.
+    fn judge(&mut self) -> Result<Simulation, ApiError> {
+        let mut whole = Simulation::default();
+        for look in self.unjudged.drain(..) {
+            whole = judge(&self.network, &self.bundle, look)?;
+            if whole.failure.is_some() {
+                break;
+            }
+        }
+        Ok(whole)
+    }
 }
 
 /// One surely failing step settles the matter, whatever the other ledgers say or cannot say.
-/// Each part comes with its ledger's time, if that is known.
-fn judge(
-    network: &Network,
-    bundle: &Bundle,
-    parts: Vec<(Option<u64>, Part)>,
-    heard: Vec<Heard>,
-) -> Result<Reply, ApiError> {
+fn judge(network: &Network, bundle: &Bundle, Look { parts, heard }: Look) -> Result<Simulation, ApiError> {
     let (mut whole, mut trouble) = (Simulation::default(), None);
     for ((time_ms, part), heard) in parts.into_iter().zip(heard) {
         let ledger = part.ledger;
@@ -78,7 +120,7 @@ fn judge(
     }
     match trouble {
         Some(error) if whole.failure.is_none() => Err(error),
-        _ => Ok(Reply::Simulate(whole)),
+        _ => Ok(whole),
     }
 }
 

@@ -8,7 +8,7 @@ use sb_execution::{
 };
 use sb_group::{Request, Response, Trouble};
 use sb_protocol::{
-    Address, AsOf, BundleId, Cancellation, Failure, Name, Reason, Signature, Step,
+    Address, AsOf, BundleId, Cancellation, Failure, Name, Network, Reason, Signature, Step,
     action::{REFUND_TICKET, kind},
     wire,
 };
@@ -132,8 +132,35 @@ fn a_simulation_foresees_the_veto_of_a_refund_that_needs_its_holder() {
             Event { records_prices: false, terms, seats: 100, numbered: false, sale: Sale::default() };
         let cell = CellView { value: wire::encode(&event).into(), ..CellView::default() };
         let call = stage.call(Simulate { bundle: bundle.clone() });
-        show(&mut stage, MONEY, 10, 10);
-        show_with_cell(&mut stage, TICKETS, Range { low: 1, high: 1 }, &cell);
+        for _ in 0..if expected.is_none() { 2 } else { 1 } {
+            show(&mut stage, MONEY, 10, 10);
+            show_with_cell(&mut stage, TICKETS, Range { low: 1, high: 1 }, &cell);
+        }
         assert_eq!(stage.answer(&call).unwrap().unwrap().failure, expected);
     }
+}
+
+/// Simulates a payment of 10 on each of two ledgers. They show Alice these balances, for as long as they are asked.
+fn simulate_two_payments(looks: [[u64; 2]; 2]) -> Option<Failure> {
+    let mut ledgers = network(1).ledgers;
+    ledgers.iter_mut().for_each(|ledger| ledger.kind = kind::PAYMENTS);
+    let mut stage = Stage::of(Network { ledgers, ..network(1) });
+    let steps = [MONEY, TICKETS].map(|ledger| Step::transfer(ledger, ALICE, Address([2; 20]), 10));
+    let call = stage.call(Simulate { bundle: signed(1, steps.into()).bundle });
+    for [first, second] in looks {
+        show(&mut stage, MONEY, first, first);
+        show(&mut stage, TICKETS, second, second);
+        if let Some(answer) = stage.answer(&call) {
+            return answer.unwrap().failure;
+        }
+    }
+    panic!("two looks are enough")
+}
+
+/// A bundle moves Alice's 10 from the first ledger to the second, between their answers.
+#[test]
+fn a_simulation_does_not_succeed_on_half_a_bundle() {
+    let lacks_funds = Failure::at(1, MONEY, Reason::InsufficientFunds);
+    assert_eq!(simulate_two_payments([[10, 10], [0, 10]]), Some(lacks_funds));
+    assert_eq!(simulate_two_payments([[10, 10], [10, 10]]), None);
 }

@@ -69,6 +69,7 @@ mod second_decisions;
 mod several_groups;
 mod several_overrides;
 mod silent_ledgers;
+mod simulations;
 mod sites;
 mod size;
 mod snapshots;
