@@ -36,7 +36,7 @@ All of this is a leader's choice, so it holds in format 11.
 
 The stories in `rounds/funding.rs`, and `a_new_leader_lets_a_single_wait_for_the_round_that_funds_it`. Three expected failures now pass: `a_chain_outlasts_a_ledger_that_is_late_for_twelve_slots`, `without_rounds_a_chain_outlasts_a_ledger_that_is_late_for_four_slots` and `a_chain_outlasts_blocks_that_are_too_small_for_its_lenders`.
 
-Three tests demanded that a borrower fails while its lender is pending, which is the bug itself. Until the pause ends, a lender that never comes looks like one that does. They now demand that it waits until the lender has ended, and then fails. A fourth demanded that a new leader fails a deferred single at once, and now gives it the usual 300 ms.
+Four tests demanded that a borrower fails while its lender is pending, which is the bug itself. Until the pause ends, a lender that never comes looks like one that does. They now demand that it waits until the lender has ended, and then fails, or lands if the lender has. A fifth demanded that a new leader fails a deferred single at once, and now gives it the usual 300 ms.
 
 ## Cost
 

@@ -309,16 +309,12 @@ fn chain_behind_a_silent_ledger(silent_ms: u64) -> Vec<(&'static str, usize)> {
     story.tally(&ids).into_iter().collect()
 }
 
-/// The bundles after the eleventh do not touch the ledger that stays silent, so they must not wait for it for long.
+/// The bundles after the eleventh do not touch the silent ledger, but spend what that one brings. Tidewell's is silent for 3 s.
 #[test]
-fn a_chain_is_judged_within_a_few_slots_behind_a_ledger_that_stays_silent() {
-    assert_eq!(chain_behind_a_silent_ledger(8000), [("applied", 11), ("insufficient_funds", 19)]);
-}
-
-/// `docs/internals/protocol.md` gives a chain three slots, and Tidewell's slow ledger misses its slots for 3 s.
-#[test]
-fn a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_three() {
-    assert_eq!([0, 1000, 3000].map(chain_behind_a_silent_ledger), [[("applied", 30)]; 3].map(Vec::from));
+fn a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_many() {
+    for silent_ms in [0, 1000, 3000, 8000] {
+        assert_eq!(chain_behind_a_silent_ledger(silent_ms), [("applied", 30)], "{silent_ms} ms");
+    }
 }
 
 /// Promise 8, which is said to hold under wrong clocks. Both ledgers and the gateways have the true time.
