@@ -78,6 +78,14 @@ pub trait Host {
         self.send(to, channel, encode());
     }
 
+    /// Whether what was sent up to the uptime `sent_ms` is still on its way, on a connection that is behind but moving.
+    ///
+    /// It is then late, and not lost. Another copy, by this way or by another, would only fill the link further, so
+    /// whoever would repeat something long asks this first. A connection that stands still carries nothing.
+    fn is_carrying(&mut self, _to: NodeId, _channel: Channel, _sent_ms: u64) -> bool {
+        false
+    }
+
     /// Gets ready to send on [`Channel::Service`], if the first message would take longer than later ones.
     fn connect(&mut self, _to: NodeId) {}
 

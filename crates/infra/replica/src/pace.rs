@@ -2,9 +2,11 @@
 //!
 //! Each repeat puts another copy of the answer on the link. So a request waits twice as long as the last answer took,
 //! and longer with each try. Otherwise the copies would fill a slow link, and delay the next answer still more.
+//! Only the node that answers can see whether its last copy is still on its way, and it then sends no other.
 
 use std::collections::BTreeMap;
 
+use sb_host::{Channel, Host};
 use sb_protocol::NodeId;
 
 /// On a fast link a request is repeated after this long, doubled for each earlier try up to `MAX_DOUBLINGS` times.
@@ -12,6 +14,8 @@ const TIMEOUT_MS: u64 = 200;
 const MAX_DOUBLINGS: usize = 3;
 /// An answer that took longer than it would at this speed was held up by an outage, which says nothing of the link.
 const SLOWEST_BYTES_PER_MS: u64 = 64;
+/// A relay is taken to pass an answer on at this speed.
+const RELAYED_BYTES_PER_MS: u64 = 500;
 
 /// The tries of one request.
 #[derive(Debug, Default)]
@@ -35,9 +39,40 @@ impl Tries {
         self.first_ms.entry(node).or_insert(now_ms);
     }
 
+    /// When the last was sent, unless the next is due at once.
+    pub fn last_ms(&self) -> Option<u64> {
+        self.last_ms
+    }
+
     /// Makes the next one due at once.
     pub fn hurry(&mut self) {
         self.last_ms = None;
+    }
+}
+
+/// The last answer that went by each connection: the question `Q`, when, and for how long it is under way in any case.
+#[derive(Debug)]
+pub struct Answers<Q>(BTreeMap<(NodeId, Channel), (Q, u64, u64)>);
+
+impl<Q> Default for Answers<Q> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Q: PartialEq> Answers<Q> {
+    /// Whether an answer to `question` is still on its way, by any connection.
+    pub fn is_under_way(&self, host: &mut dyn Host, question: &Q) -> bool {
+        let mut answers = self.0.iter().filter(|(_, (answered, ..))| answered == question);
+        answers.any(|(&(to, channel), &(_, sent_ms, unseen_ms))| {
+            host.uptime_ms() < sent_ms + unseen_ms || host.is_carrying(to, channel, sent_ms)
+        })
+    }
+
+    /// Notes that `question`, which must say who asks, is being answered by this connection. If the answer goes on
+    /// from there with `relayed_bytes`, this node cannot see it, and allows for a slow link.
+    pub fn add(&mut self, host: &dyn Host, connection: (NodeId, Channel), question: Q, relayed_bytes: u64) {
+        self.0.insert(connection, (question, host.uptime_ms(), relayed_bytes / RELAYED_BYTES_PER_MS));
     }
 }
 

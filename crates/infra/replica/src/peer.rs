@@ -37,6 +37,8 @@ pub(crate) struct Peer {
     pub(crate) foreseen_step_ms: i64,
     pub(crate) pinged_at_ms: u64,
     pub(crate) heard_at_ms: u64,
+    /// When the newest ping that it has answered was sent. What it had to say to anything earlier has come, or is lost.
+    pub(crate) answered_up_to_ms: u64,
     /// Its uptime when it sent the newest Raft message that has arrived.
     newest_sent_ms: u64,
     /// When that arrived, less the time for which either end had not read its messages.
@@ -97,7 +99,7 @@ impl Peer {
             self.unanswered = (self.unanswered << step) | ((1 << step) - 2);
         }
         self.newest_answer = number;
-        self.heard_at_ms = now_ms;
+        (self.heard_at_ms, self.answered_up_to_ms) = (now_ms, sent_ms);
         self.awaited_since_ms = (number < self.pings).then_some(self.pinged_at_ms);
         self.held = self.held.max(pong.report.answer.held);
         self.report = Some(pong.report.clone());

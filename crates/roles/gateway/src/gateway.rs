@@ -488,7 +488,7 @@ impl Process for Gateway {
                 }
                 (Message::Tail(answer), _) => {
                     self.witness.note(&self.config.network, group, Some(answer.mark), false);
-                    self.notes.hear_tail(&self.config.network, &route, &answer)
+                    self.notes.hear_tail(&self.config.network, &route, &answer, host.uptime_ms())
                 }
                 (mut message, _) => {
                     let network = &self.config.network;

@@ -467,6 +467,17 @@ impl Story {
         self.world.delays_ms = Some(Box::new(delays_ms));
     }
 
+    /// From now on, all that passes between `nodes` and the others shares one line, which carries so much each way.
+    pub fn put_behind_line(&mut self, nodes: &[NodeId], bytes_per_ms: u64) {
+        (self.world.line.nodes, self.world.line.bytes_per_ms) =
+            (nodes.iter().copied().collect(), bytes_per_ms);
+    }
+
+    /// How much has been put on that line, towards its nodes and away from them.
+    pub fn line_bytes(&self) -> [u64; 2] {
+        self.world.line.bytes
+    }
+
     /// Sends a `message` in the name of a running node, as a thief of its machine could.
     pub fn forge(&mut self, from: NodeId, to: NodeId, message: &Message) {
         self.world.post(Letter { from, to, channel: Channel::Service, bytes: wire::encode(message).into() });

@@ -11,6 +11,7 @@ use sb_host::{Bytes, MAX_MESSAGE_BYTES};
 use sb_protocol::format::Format;
 
 use super::dialect::Dialect;
+use super::progress::{Progress, unacknowledged_bytes};
 use super::{HEADER_BYTES, Reach};
 use crate::tls::refusal;
 
@@ -32,6 +33,7 @@ pub(super) struct Outbound {
     is_mid_message: bool,
     /// The format that the peer will know of, once it has read all that is queued.
     told_format: u16,
+    progress: Progress,
 }
 
 impl Outbound {
@@ -43,6 +45,7 @@ impl Outbound {
             queued_bytes: 0,
             is_mid_message: false,
             told_format: Format::FIRST,
+            progress: Progress::default(),
         }
     }
 
@@ -58,13 +61,29 @@ impl Outbound {
     pub(super) fn push(&mut self, message: Bytes, dialect: &Dialect) -> bool {
         let fits = self.queued_bytes + message.len() <= MAX_QUEUED_BYTES;
         if fits {
+            let now = Instant::now();
+            self.sample(now);
             let is_news = std::mem::replace(&mut self.told_format, dialect.number()) != dialect.number();
             for frame in is_news.then(|| dialect.notice()).flatten().into_iter().chain([message]) {
                 self.queued_bytes += frame.len();
                 self.queue.push_back(frame);
+                self.progress.queue(now);
             }
         }
         fits
+    }
+
+    fn sample(&mut self, now: Instant) {
+        if let State::Open(socket, _) = &self.state {
+            self.progress.sample(now, || unacknowledged_bytes(socket));
+        }
+    }
+
+    /// Whether what was `sent` by then is still on its way, and the connection moves.
+    pub(super) fn is_carrying(&mut self, sent: Instant) -> bool {
+        let now = Instant::now();
+        self.sample(now);
+        self.progress.is_carrying(sent, now)
     }
 
     /// When to dial, if there is neither a connection nor an attempt at one.
@@ -101,9 +120,10 @@ impl Outbound {
             while session.wants_write() {
                 match session.write_tls(socket) {
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                    written => written?,
-                };
+                    written => self.progress.write(written?),
+                }
             }
+            self.progress.leave(self.queue.len());
             let Some(message) = self.queue.front_mut() else { return Ok(()) };
             let header: [u8; HEADER_BYTES] = (message.len() as u32).to_le_bytes();
             let header = if self.is_mid_message { &[][..] } else { &header };

@@ -84,6 +84,10 @@ impl Sending {
         self.routes.iter().any(|route| route.outbound.is_behind())
     }
 
+    pub(super) fn is_carrying(&mut self, peer: NodeId, channel: Channel, sent: Instant) -> bool {
+        self.places.get(&(peer, channel)).is_some_and(|&place| self.routes[place].outbound.is_carrying(sent))
+    }
+
     /// Hangs up on the nodes that `file` does not admit.
     pub(super) fn keep_only(&mut self, stays: impl Fn(NodeId) -> bool) {
         for route in self.routes.iter_mut().filter(|route| !stays(route.peer)) {

@@ -183,6 +183,25 @@ fn a_peer_is_reached_again_after_it_restarts() {
 }
 
 #[test]
+fn a_connection_carries_a_long_message_while_its_peer_reads_and_not_once_that_stops_or_has_it() {
+    let bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("payments-0/0"), bench.start("payments-0/1"));
+    deliver(&mut sender, &mut receiver, letter("payments-0/1", Channel::Replication, "first"));
+    sender.send(letter("payments-0/1", Channel::Replication, vec![0; MAX_MESSAGE_BYTES]));
+    let sent = Instant::now();
+    let is_carried = |sender: &Transport| sender.is_carrying(id("payments-0/1"), Channel::Replication, sent);
+
+    pump_until(&mut sender, &mut receiver, |sender, _| is_carried(sender));
+    let mut bystander = bench.start("payments-1/0");
+    pump_until(&mut sender, &mut bystander, |sender, _| !is_carried(sender));
+    assert_eq!(receiver.receive(), None);
+    pump_until(&mut sender, &mut receiver, |sender, _| is_carried(sender));
+    pump_until(&mut sender, &mut receiver, |sender, receiver| {
+        !receiver.arrived.is_empty() && !is_carried(sender)
+    });
+}
+
+#[test]
 fn the_queue_for_a_silent_peer_is_bounded() {
     let bench = Bench::new();
     let mut sender = bench.start("payments-0/0");

@@ -2,9 +2,9 @@
 //!
 //! The gateway asks, and says how far it has come. So any replica can answer, and none remembers anything.
 
-use sb_host::{Bytes, Host};
-use sb_protocol::Name;
-use sb_replica::{Machine, Replica, Standing, Stretch};
+use sb_host::{Bytes, Channel, Host};
+use sb_protocol::{Name, NodeId};
+use sb_replica::{Answers, Machine, Replica, Standing, Stretch};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Route, SignedMark, Signer};
@@ -81,6 +81,9 @@ pub struct CopyPlace {
     pub page: u64,
 }
 
+/// By the gateway that has asked, and what it had.
+pub(crate) type TailAnswers = Answers<(NodeId, Option<KeptTail>)>;
+
 impl TailQuestion {
     pub(crate) fn answer<M: Machine>(
         self,
@@ -88,10 +91,12 @@ impl TailQuestion {
         route: &Route,
         signer: Signer,
         replica: &Replica<M>,
+        answers: &mut TailAnswers,
     ) {
         let (Self { wanted, kept }, generation) = (self, Some(replica.generation()));
         let has = |it: &SignedMark| it.unprotected_in() == generation && replica.accounts_for(&it.mark());
         if replica.standing() == Standing::Good
+            && !answers.is_under_way(host, &(route.peer, kept))
             && has(&wanted)
             && kept.is_none_or(|it| has(&it.mark))
             && let Some(mark) = replica.applied_mark()
@@ -99,6 +104,8 @@ impl TailQuestion {
             && let Some(stretch) =
                 replica.stretch(kept.map_or(0, |it| it.index), mark.progress.position.index, host.uptime_ms())
         {
+            let relayed = stretch.entries.iter().filter(|_| route.relays() > 0).map(|it| it.bytes());
+            answers.add(host, (route.first_hop(), Channel::Service), (route.peer, kept), relayed.sum());
             let answer = TailAnswer { question: self, mark: signer.sign(mark, generation), stretch };
             route.hand_over(host, Message::Tail(Box::new(answer)));
         }

@@ -46,6 +46,11 @@ impl Route {
         self.relays.first().copied()
     }
 
+    /// The node to which a message goes first.
+    pub(crate) fn first_hop(&self) -> NodeId {
+        self.nearest_relay().unwrap_or(self.peer)
+    }
+
     /// Whether `network` lists every node on it.
     pub(crate) fn lies_in(&self, network: &Network) -> bool {
         self.relays.iter().chain([&self.peer]).all(|&node| network.has_node(node))

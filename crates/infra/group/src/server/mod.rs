@@ -39,6 +39,7 @@ use crate::{
         checker::CheckedHere,
         context::{Discarded, Resources},
     },
+    recovery::tail::TailAnswers,
     recovery::{survey::Survey, tails::Tails},
     rollback::{Rollback, Scope},
     rpc::{
@@ -85,6 +86,7 @@ pub struct Server<L: Leader> {
     early_calls: Option<EarlyCalls>,
     lead: Option<(Leadership<L>, Resources)>,
     recent_calls: RecentCalls,
+    tail_answers: TailAnswers,
     complaints: Complaints,
     distances: Distances,
     connections: connections::Connections,
@@ -137,6 +139,7 @@ impl<L: Leader> Server<L> {
             early_calls: None,
             lead: None,
             recent_calls: RecentCalls::default(),
+            tail_answers: TailAnswers::default(),
             complaints: Complaints::default(),
             mover: Mover::default(),
             old_frames: OldFrames::default(),
@@ -287,7 +290,7 @@ impl<L: Leader> Server<L> {
             Message::Recovery(message) => return self.hear_recovery(host, from, message),
             Message::WantTail(question) if from.is_gateway() => {
                 let signer = Signer { key: &self.key, network: &self.newest.network, group: self.group };
-                return question.answer(host, &route, signer, &self.replica);
+                return question.answer(host, &route, signer, &self.replica, &mut self.tail_answers);
             }
             Message::Poll { ids, marks } if from.is_gateway() => return self.answer_poll(from, &ids, &marks),
             Message::Call { serial, .. } if !self.recent_calls.is_first(Call { from, serial }) => return,

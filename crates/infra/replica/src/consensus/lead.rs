@@ -6,7 +6,8 @@ use raft::{
     ProgressState,
     eraftpb::{self, MessageType},
 };
-use sb_host::{Host, Point};
+use sb_host::{Channel, Host, Point};
+use sb_protocol::NodeId;
 
 use super::{Consensus, home::Calm, quorum::Quorum, raft_id};
 use crate::{
@@ -24,7 +25,7 @@ const HAND_OVER_TIMEOUT_MS: u64 = 400;
 const MAX_BARRIER_ROUNDS: usize = 4;
 /// Entries are not sent again sooner than this...
 const REPEAT_AFTER_MS: u64 = 10;
-/// ...after a link of this speed could have delivered them.
+/// ...after a follower that takes in so much could have acknowledged them, nor while its connection carries them.
 const REPEAT_BYTES_PER_MS: u64 = 20_000;
 
 #[derive(Debug)]
@@ -60,8 +61,18 @@ struct Follower {
     heard_at_ms: Option<u64>,
     /// An entry appended after its present incarnation was seen to have no floor.
     admission: Option<Position>,
-    /// The first index of the last entries sent, and when they may be sent again.
-    sent: Option<(u64, u64)>,
+    sent: Option<Sent>,
+}
+
+/// The last entries that a follower was sent.
+#[derive(Debug, Clone, Copy)]
+struct Sent {
+    first_index: u64,
+    at_ms: u64,
+    /// How long the follower may take over them.
+    allowance_ms: u64,
+    /// It is 0 once the follower has rejected any.
+    overdue_at_ms: u64,
 }
 
 impl Lead {
@@ -82,17 +93,30 @@ impl Lead {
 
     /// At every answer to a heartbeat, `raft` asks after the entries that are still on their way, or
     /// sends them again however large they are. That finds a loss, but must not be done too soon.
-    pub(super) fn is_hasty_repeat(&mut self, to: u16, message: &eraftpb::Message, now_ms: u64) -> bool {
-        let follower = self.followers.entry(to).or_default();
-        let on_its_way = follower.sent.filter(|&(_, overdue_at_ms)| now_ms < overdue_at_ms);
+    pub(super) fn is_hasty_repeat(
+        &mut self,
+        host: &mut dyn Host,
+        to: NodeId,
+        message: &eraftpb::Message,
+    ) -> bool {
+        let (follower, now_ms) = (self.followers.entry(to.number).or_default(), host.uptime_ms());
         let Some(first) = message.entries.first() else {
-            return message.msg_type == MessageType::MsgAppend && on_its_way.is_some();
+            return message.msg_type == MessageType::MsgAppend
+                && follower.sent.is_some_and(|it| now_ms < it.overdue_at_ms);
         };
-        if on_its_way.is_some_and(|(index, _)| index == first.index) {
+        if let Some(sent) = follower.sent.filter(|it| it.first_index == first.index)
+            && (now_ms < sent.overdue_at_ms || host.is_carrying(to, Channel::Replication, sent.at_ms))
+        {
             return true;
         }
         let bytes: u64 = message.entries.iter().map(|entry| entry.data.len() as u64).sum();
-        follower.sent = Some((first.index, now_ms + REPEAT_AFTER_MS + bytes / REPEAT_BYTES_PER_MS));
+        let allowance_ms = REPEAT_AFTER_MS + bytes / REPEAT_BYTES_PER_MS;
+        follower.sent = Some(Sent {
+            first_index: first.index,
+            at_ms: now_ms,
+            allowance_ms,
+            overdue_at_ms: now_ms + allowance_ms,
+        });
         false
     }
 }
@@ -163,8 +187,14 @@ impl Consensus {
     pub(super) fn hear_follower(&mut self, number: u16, is_rejection: bool, now_ms: u64) {
         if let Some(lead) = &mut self.lead {
             let follower = lead.followers.entry(number).or_default();
-            follower.heard_at_ms = Some(now_ms);
-            follower.sent.take_if(|_| is_rejection);
+            let was_silent =
+                follower.heard_at_ms.replace(now_ms).is_none_or(|it| now_ms > it + 2 * HEARTBEAT_MS);
+            match &mut follower.sent {
+                Some(sent) if is_rejection => sent.overdue_at_ms = 0,
+                // The heartbeats may have waited behind the entries, which have then only just arrived.
+                Some(sent) if was_silent => sent.overdue_at_ms = now_ms + sent.allowance_ms,
+                _ => {}
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::mem;
 
 use raft::eraftpb::{self, MessageType};
 use sb_host::Host;
-use sb_protocol::sabotage::Bug;
+use sb_protocol::{NodeId, sabotage::Bug};
 
 use super::{Consensus, number_of};
 use crate::{
@@ -102,7 +102,8 @@ impl Consensus {
         let to = number_of(message.to).expect("`raft` knows only ids that it was given");
         let Some(incarnation) = self.incarnation_of(to) else { return };
         if self.lead.as_mut().is_some_and(|lead| {
-            lead.quorum.withholds(message) || lead.is_hasty_repeat(to, message, host.uptime_ms())
+            lead.quorum.withholds(message)
+                || lead.is_hasty_repeat(host, NodeId { number: to, ..self.config.id }, message)
         }) {
             return;
         }

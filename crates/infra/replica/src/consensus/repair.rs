@@ -1,16 +1,17 @@
 //! Rebuilding the log from loose entries: one's own after a start, and peers' after damage.
 //!
 //! A leader would send whatever is missing, but there may be none until the newest log is whole
-//! again. So while there is no leader, a replica that lacks entries below its floor asks every
-//! peer for them by position. Replicas damaged in different places thereby mend each other.
+//! again. So while there is no leader, a replica that lacks entries below its floor asks its
+//! peers for them by position, one after the other. Replicas damaged in different places thereby mend each other.
 
 use std::collections::BTreeSet;
 
-use sb_host::Host;
+use sb_host::{Channel, Host};
+use sb_protocol::NodeId;
 
 use super::Consensus;
 use crate::{
-    Standing,
+    Answers, Pace, Standing, Tries,
     log::{Chain, Entry, Log, Position, Salvage, SnapshotMeta},
     message::{Message, Report},
     peer::Peer,
@@ -29,8 +30,21 @@ pub(super) struct Repair {
     salvage: Salvage,
     /// Since when there has been no leader, and a peer with no state has had a newer log.
     blocked_since_ms: Option<u64>,
-    /// The entry that was last asked for, and the peers that lack it.
-    wanted: Option<(Position, BTreeSet<u16>)>,
+    wanted: Option<Wanted>,
+    pace: Pace,
+    /// To the peers that have asked, each for the entries up to a position.
+    answers: Answers<(u16, Position)>,
+}
+
+/// The entry that was last asked for.
+#[derive(Debug)]
+struct Wanted {
+    position: Position,
+    /// The peers that have said that they lack it.
+    lacking: BTreeSet<u16>,
+    /// Of the others, with the one that was asked last.
+    tries: Tries,
+    asked: Option<u16>,
 }
 
 impl Repair {
@@ -130,12 +144,12 @@ impl Consensus {
 
     /// The index of an entry that is being asked for in vain.
     pub(crate) fn missing_index(&self) -> Option<u64> {
-        self.repair.wanted.as_ref().map(|(position, _)| position.index)
+        self.repair.wanted.as_ref().map(|it| it.position.index)
     }
 
     /// An entry that every peer has said it lacks.
     pub(super) fn lost_entry(&self) -> Option<Position> {
-        let (position, lacking) = self.repair.wanted.as_ref()?;
+        let Wanted { position, lacking, .. } = self.repair.wanted.as_ref()?;
         (self.awaited().is_subset(lacking) && !self.is_stranded()).then_some(*position)
     }
 
@@ -151,15 +165,37 @@ impl Consensus {
         };
         match self.repair.salvage.chain(floor.last, self.log(), self.commit()) {
             Chain::Whole(chain) => self.splice(&chain),
-            Chain::Gap(gap) => {
-                self.repair.wanted.take_if(|(wanted, _)| *wanted != gap);
-                self.repair.wanted.get_or_insert((gap, BTreeSet::new()));
-                for number in self.awaited() {
-                    Message::WantEntries(gap).send(host, self.config.id, number);
-                }
-            }
+            Chain::Gap(gap) => self.ask_for(host, gap),
             Chain::Superseded => {}
         }
+    }
+
+    /// An answer with entries is long, so only one peer that may have them is asked at a time.
+    fn ask_for(&mut self, host: &mut dyn Host, position: Position) {
+        let (now_ms, awaited) = (host.uptime_ms(), self.awaited());
+        let new = Wanted { position, lacking: BTreeSet::new(), tries: Tries::default(), asked: None };
+        let mut wanted = self.repair.wanted.take().filter(|it| it.position == position).unwrap_or(new);
+        // Those that lacked it may have been mended since.
+        let (mut to_ask, mut sources): (Vec<_>, Vec<_>) =
+            awaited.into_iter().partition(|it| wanted.lacking.contains(it));
+        let is_heard =
+            |number: &u16| self.peers.get(number).is_some_and(|it| it.recent_report(now_ms).is_some());
+        if sources.iter().any(is_heard) {
+            sources.retain(is_heard);
+        }
+        let asked = wanted.asked.and_then(|number| self.peers.get(&number));
+        let is_lost = asked.is_some_and(|peer| Some(peer.answered_up_to_ms) > wanted.tries.last_ms());
+        if (is_lost || now_ms >= self.repair.pace.due_ms(&wanted.tries, self.round_trip_ms()))
+            && let Some(&number) = sources.iter().find(|&&it| Some(it) > wanted.asked).or(sources.first())
+        {
+            wanted.tries.add(NodeId { number, ..self.config.id }, now_ms);
+            wanted.asked = Some(number);
+            to_ask.push(number);
+        }
+        to_ask
+            .into_iter()
+            .for_each(|number| Message::WantEntries(position).send(host, self.config.id, number));
+        self.repair.wanted = Some(wanted);
     }
 
     fn splice(&mut self, chain: &[Entry]) {
@@ -173,7 +209,18 @@ impl Consensus {
         self.absorb();
     }
 
-    pub(super) fn serve_entries(&self, host: &mut dyn Host, to: u16, wanted: Position) {
+    pub(super) fn serve_entries(&mut self, host: &mut dyn Host, to: u16, wanted: Position) {
+        // A leader sends a member all that it lacks. Its heartbeats then come late, so the member may not know of it.
+        let report = self.peers.get(&to).and_then(|peer| peer.report.as_ref());
+        let is_being_sent = self.leader().is_some()
+            && self.members.contains(to)
+            && report.is_some_and(|it| it.standing != Standing::Good)
+            && self.log().get(wanted.index).is_some_and(|entry| entry.position == wanted);
+        if is_being_sent || self.repair.answers.is_under_way(host, &(to, wanted)) {
+            return;
+        }
+        let asker = NodeId { number: to, ..self.config.id };
+        self.repair.answers.add(host, (asker, Channel::Replication), (to, wanted), 0);
         let find = |position: Position| {
             let in_log = self.log().get(position.index).filter(|entry| entry.position == position);
             in_log.or_else(|| self.repair.salvage.get(position))
@@ -195,18 +242,24 @@ impl Consensus {
         gap: Position,
         entries: Vec<Entry>,
     ) {
-        let Some((_, lacking)) = self.repair.wanted.as_mut().filter(|(wanted, _)| *wanted == gap) else {
-            return;
-        };
+        let Some(wanted) = self.repair.wanted.as_mut().filter(|it| it.position == gap) else { return };
         if entries.first().is_some_and(|entry| entry.position == gap) {
+            let (source, bytes) =
+                (NodeId { number: from, ..self.config.id }, entries.iter().map(Entry::bytes).sum());
+            self.repair.pace.learn(&wanted.tries, source, bytes, host.uptime_ms());
             entries.into_iter().for_each(|entry| self.repair.salvage.insert(entry));
             self.repair_log(host);
             return;
         }
-        lacking.insert(from);
-        let lacking = lacking.clone();
+        let is_news = wanted.lacking.insert(from) && wanted.asked == Some(from);
+        if is_news {
+            wanted.tries.hurry();
+        }
+        let lacking = wanted.lacking.clone();
         if self.awaited().is_subset(&lacking) {
             self.give_up_on(host, gap);
+        } else if is_news {
+            self.repair_log(host);
         }
     }
 

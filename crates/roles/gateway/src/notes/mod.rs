@@ -260,10 +260,10 @@ impl Notes {
     }
 
     /// Takes a replica's `answer`, which has been [admitted](Self::admit).
-    pub(crate) fn hear_tail(&mut self, network: &Network, route: &Route, answer: &TailAnswer) {
+    pub(crate) fn hear_tail(&mut self, network: &Network, route: &Route, answer: &TailAnswer, now_ms: u64) {
         let ledger = route.peer.group;
-        let is_taken =
-            !self.is_full() && self.tails.get_mut(&ledger).is_some_and(|it| it.take(network, route, answer));
+        let is_taken = !self.is_full()
+            && self.tails.get_mut(&ledger).is_some_and(|it| it.take(network, route, answer, now_ms));
         if is_taken {
             self.copying.end(ledger);
         }

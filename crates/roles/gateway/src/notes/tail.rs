@@ -3,7 +3,7 @@
 use sb_group::{KeptTail, Message, Route, SignedMark, TailAnswer, TailQuestion};
 use sb_host::Host;
 use sb_protocol::{Name, Network, NodeId};
-use sb_replica::Stretch;
+use sb_replica::{Pace, Stretch, Tries};
 
 use super::lag::Lag;
 
@@ -32,8 +32,10 @@ pub(super) struct Tail {
     /// The way by which the last unprotected answer came, or the first mark of a new lead.
     route: Option<Route>,
     /// How often the open question has been put, and when it is due again.
-    attempts: u64,
+    tries: Tries,
     ask_at_ms: u64,
+    /// No question is repeated before the link could have brought its answer.
+    pace: Pace,
     /// While it is far behind, the way by which the last stretch came. The leader may lack those entries.
     source: Option<Route>,
     pub(super) lag: Lag,
@@ -54,11 +56,12 @@ impl Tail {
         })
     }
 
-    /// A replica that speaks in place of another is asked at once, since the other may be dead. But long stretches
+    /// A replica that speaks in place of another is asked as soon as the pace allows, since the other may be dead. But long stretches
     /// fill the link, and that alone makes routes change.
     pub(super) fn hear_by(&mut self, route: &Route) {
         if self.route.replace(route.clone()).is_some_and(|last| last != *route) && self.source.is_none() {
-            (self.attempts, self.ask_at_ms) = (0, 0);
+            let asked_ms = std::mem::take(&mut self.tries).last_ms();
+            self.ask_at_ms = asked_ms.map_or(self.ask_at_ms, |it| it + self.pace.allowance_ms());
         }
     }
 
@@ -92,7 +95,7 @@ impl Tail {
         let Some(wanted) = wanted else {
             // The ledger's marks may only be queued behind a long stretch.
             if self.source.is_none() || host.uptime_ms() >= self.ask_at_ms + MAX_SLOWDOWN * LONG_REPEAT_MS {
-                (self.attempts, self.ask_at_ms, self.source) = (0, 0, None);
+                (self.tries, self.ask_at_ms, self.source) = (Tries::default(), 0, None);
             }
             return u64::MAX;
         };
@@ -102,18 +105,20 @@ impl Tail {
             let first = self.source.as_ref().or(self.route.as_ref());
             let others = others.filter(|it| Some(it) != first);
             let routes = Vec::from_iter(first.cloned().into_iter().chain(others));
-            let Some(rounds) = self.attempts.checked_div(routes.len() as u64) else { return u64::MAX };
+            let Some(rounds) = self.tries.count().checked_div(routes.len()) else { return u64::MAX };
             let question = Message::WantTail(Box::new(self.question(wanted)));
-            routes[self.attempts as usize % routes.len()].send(host, &question);
-            self.attempts += 1;
+            let route = &routes[self.tries.count() % routes.len()];
+            route.send(host, &question);
+            self.tries.add(route.peer, host.uptime_ms());
             let repeat_ms = if self.source.is_some() {
-                LONG_REPEAT_MS * MAX_SLOWDOWN.min(self.attempts)
+                LONG_REPEAT_MS * MAX_SLOWDOWN.min(self.tries.count() as u64)
             } else if self.lag.is_too_long() {
                 LAGGING_REPEAT_MS
             } else {
-                REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds)
+                REPEAT_MS * MAX_SLOWDOWN.min(1 + rounds as u64)
             };
-            self.ask_at_ms = host.uptime_ms() + repeat_ms + 2 * network.delay_ms;
+            self.ask_at_ms =
+                host.uptime_ms() + self.pace.allowance_ms().max(repeat_ms + 2 * network.delay_ms);
         }
         self.ask_at_ms
     }
@@ -153,17 +158,24 @@ impl Tail {
     }
 
     /// Takes an answer that goes on from what it has, and says whether it did. The stretch must then go to the journal.
-    pub(super) fn take(&mut self, network: &Network, route: &Route, answer: &TailAnswer) -> bool {
+    pub(super) fn take(
+        &mut self,
+        network: &Network,
+        route: &Route,
+        answer: &TailAnswer,
+        now_ms: u64,
+    ) -> bool {
         let &TailAnswer { question, mark, ref stretch } = answer;
         // A gateway that has missed a change of the key must still serve. The route shows that the ledger has sent this.
         let is_next =
             question == self.question(question.wanted) && mark.may_be_signed_by(network, route.peer.group);
         if is_next {
             (self.kept, self.confirmed) = (Some(KeptTail::after(mark, stretch)), Some(question.wanted));
-            (self.attempts, self.ask_at_ms) = (0, 0);
+            let bytes = stretch.entries.iter().map(|entry| entry.bytes()).sum();
+            self.pace.learn(&self.tries, route.peer, bytes, now_ms);
+            (self.tries, self.ask_at_ms) = (Tries::default(), 0);
             let left = question.wanted.position().index.saturating_sub(self.kept.map_or(0, |it| it.index));
-            let is_far_behind = left > stretch.entries.len() as u64
-                && stretch.entries.iter().map(|entry| entry.bytes()).sum::<u64>() >= LONG_STRETCH_BYTES;
+            let is_far_behind = left > stretch.entries.len() as u64 && bytes >= LONG_STRETCH_BYTES;
             self.source = is_far_behind.then(|| route.clone());
         }
         is_next

@@ -6,6 +6,7 @@ mod control;
 pub(crate) mod departures;
 pub(crate) mod history;
 mod keys;
+mod line;
 mod links;
 mod node;
 mod restore;
@@ -31,6 +32,7 @@ use sb_protocol::{ArchiveSets, BuilderInfo, Name, Network, NodeId, wire};
 pub(crate) use stalls::LongStall;
 
 use self::{
+    line::Line,
     node::Running,
     stalls::Stalls,
     turn::{Effects, Outbox, Turn},
@@ -127,6 +129,7 @@ pub(crate) struct World {
     pub(crate) lies: Option<Lies>,
     /// How long a message takes in a story, by its sender and its receiver.
     pub(crate) delays_ms: Option<Box<dyn Fn(NodeId, NodeId) -> u64>>,
+    pub(crate) line: Line,
     /// Every process stalls briefly before one call on its host in so many.
     pub(crate) short_stalls_one_in: Option<u64>,
     pub(crate) reached: BTreeMap<Point, u64>,
@@ -183,6 +186,7 @@ impl World {
             closed_slot: None,
             lies: None,
             delays_ms: None,
+            line: Line::default(),
             short_stalls_one_in: plan.short_stalls_one_in,
             reached: BTreeMap::new(),
             breaches: Vec::new(),
@@ -207,6 +211,7 @@ impl World {
     /// Lets one millisecond pass.
     pub(crate) fn tick(&mut self) {
         self.now_ms += 1;
+        self.line.tick().into_iter().for_each(|it| self.schedule_after(it));
         let limit = self.events + MAX_EVENTS_PER_MS;
         while let Some(mut due) = self.queue.first_entry().filter(|due| *due.key() <= self.now_ms) {
             let Some(event) = due.get_mut().pop_front() else {
@@ -228,6 +233,10 @@ impl World {
     fn schedule(&mut self, at_ms: u64, place: usize, input: Input) {
         let event = Event { place, life: self.nodes[place].life, input };
         self.queue.entry(at_ms).or_default().push_back(event);
+    }
+
+    fn schedule_after(&mut self, (event, wait_ms): (Event, u64)) {
+        self.queue.entry(self.now_ms + wait_ms).or_default().push_back(event);
     }
 
     /// Has the process advanced at `at_ms` or sooner. All that comes in one millisecond may share it.
@@ -355,6 +364,8 @@ impl World {
             memento: &mut node.memento,
             node: node.id,
             history: &self.history,
+            line: &self.line,
+            now_ms: self.now_ms,
             format: self.format,
             trap: self.trap.filter(|_| !node.conditions.is_disk_failing),
             effects: &mut self.effects,
@@ -480,8 +491,11 @@ impl World {
         for _ in 0..=u8::from(self.dice.percent(repeat_percent)) {
             if !self.dice.percent(loss_percent) && !self.dice.percent(inward_loss_percent) {
                 let chance_ms = self.dice.below(2) + self.dice.mostly_small(jitter_ms);
-                let at_ms = self.now_ms + way_ms + delay_ms + chance_ms;
-                self.schedule(at_ms, place, Input::Message(id, channel, message.clone()));
+                let input = Input::Message(id, channel, message.clone());
+                let parcel =
+                    (Event { place, life: self.nodes[place].life, input }, way_ms + delay_ms + chance_ms);
+                let spared = self.line.take((id, to, channel), message.len(), self.now_ms, parcel);
+                spared.into_iter().for_each(|it| self.schedule_after(it));
             }
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use sb_host::{Bytes, Channel, HistoryStore, HistoryUse, Host, Job, Lane, MemoryDisk, Point};
 use sb_protocol::{HistorySettings, NodeId};
 
-use super::{history::SharedHistory, stalls::Stalls};
+use super::{history::SharedHistory, line::Line, stalls::Stalls};
 use crate::dice::Dice;
 
 pub(super) struct Turn<'a> {
@@ -18,6 +18,9 @@ pub(super) struct Turn<'a> {
     pub(super) memento: &'a mut Vec<u8>,
     pub(super) node: NodeId,
     pub(super) history: &'a SharedHistory,
+    pub(super) line: &'a Line,
+    /// The world's time.
+    pub(super) now_ms: u64,
     pub(super) format: u16,
     /// The point at which the process is to die.
     pub(super) trap: Option<Point>,
@@ -86,6 +89,11 @@ impl Host for Turn<'_> {
         if self.is_alive() {
             self.outbox().messages.push((to, channel, message));
         }
+    }
+
+    fn is_carrying(&mut self, to: NodeId, channel: Channel, sent_ms: u64) -> bool {
+        let sent_ms = self.now_ms.saturating_sub(self.uptime_ms.saturating_sub(sent_ms));
+        self.line.is_carrying((self.node, to, channel), sent_ms)
     }
 
     fn spawn(&mut self, lane: Lane, job: Job) {

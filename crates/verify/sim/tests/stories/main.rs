@@ -77,6 +77,7 @@ mod stalled_bundles;
 mod stalls;
 mod struck_archives;
 mod tails;
+mod thin_lines;
 mod two_histories;
 mod two_voters;
 mod unheard_ledgers;

@@ -36,7 +36,7 @@ pub(crate) fn narrow_link(story: &mut Story, node: NodeId, bytes_per_ms: u64) ->
 }
 
 /// Adds about 2 MB to the ledger's log.
-fn fill_log(story: &mut Story) {
+pub(crate) fn fill_log(story: &mut Story) {
     for _ in 0..6 {
         let singles = Vec::from_iter((0..2000).map(|_| story.sign_payment(&Story::user(1), 60, &[CASH])));
         story.send_all(&singles);

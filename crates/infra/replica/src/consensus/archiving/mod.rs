@@ -47,6 +47,8 @@ pub(super) struct Archiving {
     hurried: u64,
     /// Whether the last leader that it heard could not get its entries archived.
     is_help_wanted: bool,
+    /// Until then a leader's own link counts as the reason why its archives are behind.
+    link_full_until_ms: u64,
     /// Whether the operator has asked for a seeding that is not yet done.
     is_seeding_ordered: bool,
     fences: Fences,
@@ -124,7 +126,7 @@ impl Consensus {
         self.archiving.shipping_since_ms =
             self.archiving.shipping_since_ms.or(Some(now_ms)).filter(|_| ships);
         let fences_at_ms = self.check_fences(now_ms);
-        self.consider_help(now_ms);
+        self.consider_help(host, now_ms);
         let ship_at_ms = if ships { self.ship(host) } else { u64::MAX };
         self.ask_archives(host)
             .min(fences_at_ms.min(ship_at_ms))

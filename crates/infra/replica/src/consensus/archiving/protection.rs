@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use sb_host::{Channel, Host};
 use sb_protocol::sabotage::Bug;
 
 use super::{seats::is_recent, stream::Relation};
@@ -9,6 +10,10 @@ use crate::{Barrier, Mark, Payload, Protection, archive::Report, consensus::Cons
 
 /// The group is unprotected once an entry or a barrier has waited for this long, and a round trip.
 const PATIENCE_MS: u64 = 100;
+/// A connection to an archive is behind if it still carries what was sent so long, and a round trip, ago...
+const BEHIND_MS: u64 = 75;
+/// ...and for this long afterwards, in which the archive's report may be on its way.
+const STAYS_BEHIND_MS: u64 = 500;
 /// Barriers that come within this long share one round of questions, or within an eighth of a round trip.
 const MIN_CHECK_GAP_MS: u64 = 2;
 /// The most such rounds under way. Later barriers gather for the next.
@@ -118,13 +123,33 @@ impl Consensus {
         }
     }
 
-    /// A leader wants help for as long as its own reports are overdue, even if the help is working.
-    pub(super) fn consider_help(&mut self, now_ms: u64) {
+    /// A leader wants help for as long as its own reports are overdue, even if the help is working. But it wants none while
+    /// its entries are on their way to most archives. The followers' copies would share the link that keeps them.
+    pub(super) fn consider_help(&mut self, host: &mut dyn Host, now_ms: u64) {
         if self.lead.is_some() && (self.archiving.is_help_wanted || self.is_unprotected()) {
             let since_ms = self.archiving.trail.passed_at_ms(self.reported_index());
-            self.archiving.is_help_wanted =
+            let is_overdue =
                 self.is_unprotected() || since_ms.is_some_and(|it| now_ms >= it + self.longest_wait_ms());
+            if is_overdue && self.is_feeding_archives(host, now_ms) {
+                self.archiving.link_full_until_ms = now_ms + STAYS_BEHIND_MS;
+            }
+            self.archiving.is_help_wanted = is_overdue && now_ms >= self.archiving.link_full_until_ms;
         }
+    }
+
+    /// Whether most archives either keep up, or are behind a connection that moves, and some are the latter.
+    fn is_feeding_archives(&self, host: &mut dyn Host, now_ms: u64) -> bool {
+        let Some(archives) = self.archives() else { return false };
+        let (mut behind, mut ahead, reported) = (0, 0, self.reported_index());
+        for (&id, seat) in &archives.seats {
+            let sent_ms = now_ms.saturating_sub(BEHIND_MS + seat.round_trip_ms());
+            if host.is_carrying(id, Channel::Replication, sent_ms) {
+                behind += 1;
+            } else if seat.stream.matched > reported {
+                ahead += 1;
+            }
+        }
+        behind > 0 && behind + ahead >= archives.set.majority()
     }
 
     fn longest_wait_ms(&self) -> u64 {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::stream::Relation;
 use crate::{
-    Continuity, Entry, Payload, Position, RecoveryStep,
+    Continuity, Entry, Payload, Position, RecoveryStep, Standing,
     archive::{Report, Run, SignedEnd},
     consensus::{Consensus, MAX_BACKLOG_BYTES},
 };
@@ -35,6 +35,8 @@ impl Stretch {
 const LONG_TAIL_AFTER_MS: u64 = 400;
 /// ...so that archives which are merely slow under load do not have a busy ledger send its log to every gateway too.
 const LONG_TAIL_BYTES: u64 = 256 << 10;
+/// A gateway soon asks each replica in turn. A follower leaves any longer stretch to a leader that has it.
+const SHORT_STRETCH_BYTES: u64 = 16 << 10;
 /// The log says how far it is archived whenever another group has been heard, and otherwise after this long.
 const LOG_ARCHIVED_AFTER_MS: u64 = 3000;
 
@@ -85,9 +87,18 @@ impl Consensus {
             bytes += entry.bytes();
             has_room && entry.position.index <= up_to
         }));
+        if bytes > SHORT_STRETCH_BYTES && self.leader_has_log_after(after) {
+            return None;
+        }
         let last = after + entries.len() as u64;
         let end = self.end_at(last).filter(|end| end.lead != 0).map(|end| SignedEnd::new(end, key));
         (end.is_some() || last < up_to).then_some(Stretch { entries, end })
+    }
+
+    /// Whether another replica leads, and is sure to have the entries after `index`.
+    fn leader_has_log_after(&self, index: u64) -> bool {
+        let report = self.leader().and_then(|leader| self.peers.get(&leader)?.recent_report(self.turn_at_ms));
+        report.is_some_and(|it| it.standing == Standing::Good && it.checkpoint <= index)
     }
 
     /// A recovered log may begin at a checkpoint that no entry yet calls archived. Most archives have shown it, though.
