@@ -13,7 +13,33 @@ tests:
         alertname: GatewaysHearNoLeader
         exp_alerts:
           - exp_labels: { severity: page }
-            exp_annotations: { summary: "Some group is out of every gateway's reach, or no gateway runs" }
+            exp_annotations: { summary: "Some group is out of every gateway's reach" }
+
+  - name: the first scrape of a gateway comes late, and later no gateway runs
+    interval: 5s
+    input_series:
+      - { series: 'superbuilder_leaderless_groups{group="gateway",node="gateway/0"}', values: _x4 0x4 stale }
+    alert_rule_test:
+      - { eval_time: 15s, alertname: GatewaysHearNoLeader, exp_alerts: [] }
+      - { eval_time: 15s, alertname: NoGatewayRuns, exp_alerts: [] }
+      - eval_time: 80s
+        alertname: NoGatewayRuns
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No gateway answers" }
+
+  - name: a level backlog is trouble only while bundles expire
+    interval: 15s
+    input_series:
+      - { series: 'superbuilder_backlog{group="builder-0",ledger="ticketing-0"}', values: 3600x40 }
+      - { series: 'superbuilder_failures_total{node="gateway/0",reason="expired"}', values: 0x20 900+900x19 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: BundlesWaitForALedger, exp_alerts: [] }
+      - eval_time: 10m
+        alertname: BundlesWaitForALedger
+        exp_alerts:
+          - exp_labels: { severity: page, group: builder-0, ledger: ticketing-0 }
+            exp_annotations: { summary: "Bundles for ticketing-0 pile up in builder-0" }
 
   - name: a group of two voters has no spare, and one of three has
     interval: 1m

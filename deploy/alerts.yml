@@ -12,10 +12,17 @@ groups:
 
       # A group whose replicas are all down has no series of its own.
       - alert: GatewaysHearNoLeader
-        expr: min(superbuilder_leaderless_groups) > 0 or absent(superbuilder_leaderless_groups)
+        expr: min(superbuilder_leaderless_groups) > 0
         for: 5s
         labels: { severity: page }
-        annotations: { summary: "Some group is out of every gateway's reach, or no gateway runs" }
+        annotations: { summary: "Some group is out of every gateway's reach" }
+
+      # This waits for two scrapes, since a Prometheus that has just started has no series either.
+      - alert: NoGatewayRuns
+        expr: absent(superbuilder_leaderless_groups)
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No gateway answers" }
 
       - alert: DataMayBeLost
         expr: max by (group) (superbuilder_stopped_for_loss) == 1
@@ -68,8 +75,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.group }} has no majority with the same state" }
 
+      # A backlog grows only until its first bundles expire.
       - alert: BundlesWaitForALedger
-        expr: min_over_time(superbuilder_backlog[3m]) > 1000 and deriv(superbuilder_backlog[3m]) > 50
+        expr: >-
+          min_over_time(superbuilder_backlog[3m]) > 1000 and deriv(superbuilder_backlog[3m]) > 50
+          or min_over_time(superbuilder_backlog[1m]) > 100 and on () sum(rate(superbuilder_failures_total{reason="expired"}[1m])) > 1
         labels: { severity: page }
         annotations: { summary: "Bundles for {{ $labels.ledger }} pile up in {{ $labels.group }}" }
 

@@ -155,3 +155,13 @@ for (const [name, proxy] of Object.entries(PROXIES)) {
     })
   })
 }
+
+test('HAProxy goes on serving an address that stays above its rate', async (t) => {
+  const { fleet } = await startShop(t)
+  const fewer = [['20000', '3'], ['http_req_rate(10s)', 'http_req_rate(3s)']]
+  const edits = (...where) => [...PROXIES.HAProxy.edits(...where), ...fewer]
+  const { http1 } = await startProxy(t, fleet, { ...PROXIES.HAProxy, edits })
+  const crowd = () => Promise.all(Array.from({ length: 10 }, () => http1('sb_ping').then(() => 200, (error) => error.actual)))
+  await until('some are refused', async () => (await crowd()).includes(429))
+  await until('one is served again', async () => (await crowd()).includes(200))
+})
