@@ -8,10 +8,12 @@ import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { Code, Status, connect } from '@superbuilder/sdk'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { knownIssue } from './known-issue.mjs'
 
 const ID = `0x${'07'.repeat(32)}`
 const APPLIED = { id: ID, status: Status.applied, link: 7 }
 const CUT_OFF = { error: { code: Code.unavailable, message: 'cut off' } }
+const HAS_LEFT = { error: { code: Code.pruned, message: 'pruned' } }
 const alice = privateKeyToAccount(generatePrivateKey())
 
 function infoWith(...names) {
@@ -61,6 +63,35 @@ for (const [name, ask] of Object.entries({
     assert.deepEqual(await ask(client), APPLIED)
   })
 }
+
+test('`outcomes` tells a single of a ledger that has left as pruned', async (t) => {
+  const client = await connect(await gateway(t, () => ({ result: [HAS_LEFT] })))
+  assert.deepEqual((await client.outcomes([ID]).next()).value, { id: ID, status: Status.pruned })
+})
+
+knownIssue('855: in a restored network, a single reads as never though another added ledger has left', /^it is not ruled out/, async (t) => {
+  const id = `0x000000010001${'07'.repeat(26)}`
+  const never = { id, status: Status.unknown, never: true }
+  const script = (method) => ({ result: method === 'sb_getStatus' ? never : [HAS_LEFT] })
+  const client = await connect(await gateway(t, script, () => ({ ...infoWith('founding', 'added', 'gone'), fixedPlaces: 1 })))
+  assert.ok((await client.status(id)).never, 'it is not ruled out')
+})
+
+test('a send that is refused for overload is never left for long, nor repeated sooner than asked', async (t) => {
+  const refusal = (retryAfterMs) => ({ error: { code: Code.overloaded, message: '', data: { refused: { overloaded: { retryAfterMs } } } } })
+  const script = () => (pauses.length < 6 ? refusal(pauses.length < 5 ? 1000 : 4000) : { result: ID })
+  const [pauses, { setTimeout: wait }] = [[], globalThis]
+  const client = await connect(await gateway(t, script))
+  // The pauses are noted, and not waited out. Nobody is taken for silent meanwhile.
+  t.mock.method(Math, 'random', () => 0)
+  t.mock.method(globalThis, 'setTimeout', (work, ms, ...more) => {
+    const isPause = work.name === 'attempt' && ms >= 1000
+    if (isPause) pauses.push(ms)
+    return wait(work, isPause ? 0 : ['attempt', 'askAgain'].includes(work.name) ? 30_000 : ms, ...more)
+  })
+  await client.call('sb_sendBundle')
+  assert.deepEqual(pauses, [1000, 2000, 2000, 2000, 2000, 4000])
+})
 
 /** It is sealed at `height` seconds. */
 function block(height, ...linked) {

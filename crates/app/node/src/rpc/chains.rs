@@ -83,7 +83,10 @@ pub(super) async fn pass_on<M: Method, E: Ends>(
                 ends.send(item).await;
                 (height, last_hash) = (height + 1, hash);
             }
-            Err(error @ (ApiError::Pruned | ApiError::Forked)) => return Err(error),
+            // A read becomes invalid when its ledger leaves the network.
+            Err(error @ (ApiError::Pruned | ApiError::Forked | ApiError::InvalidRequest(_))) => {
+                return Err(error);
+            }
             Err(error) => {
                 let patience = if E::CAN_RESUME { GIVE_UP_AFTER } else { GIVE_UP_LAST_AFTER };
                 if error == ApiError::Unavailable
