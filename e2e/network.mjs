@@ -33,6 +33,8 @@ export async function startNetwork(shape = SMALL) {
   }
 
   return {
+    directory,
+    pid: up.pid,
     gateways: output.match(/gateways +(.*)/)[1].split(' '),
     indexer: output.match(/indexer +(.*)/)?.[1],
     keys: [...output.matchAll(/key (0x[0-9a-f]{64})/g)].map((match) => match[1]),

@@ -14,6 +14,8 @@ The builder failed a bundle on the first of its ledgers that said no. A whole ro
 
 A bundle's keeper is tried first. No later ledger fails the bundle while the keeper has not answered, or while an open part has its reference. Only the leader's choice changes, so it holds in format 11.
 
+`send --reference` also asks whether the order has landed after any failure, and not only after `reference_used`. Its test is in `e2e/lookups.test.mjs`.
+
 ## Test
 
 `a_repeat_is_called_a_repeat_though_another_ledger_would_fail_it`, with and without rounds, and with a keeper that stalls.

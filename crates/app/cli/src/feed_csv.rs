@@ -42,13 +42,19 @@ fn write(
     let reference = reference.map(|step| String::from_utf8_lossy(&step.data)).unwrap_or_default();
     let actions =
         Vec::from_iter(bundle.steps.iter().filter(|it| !it.is_reference()).map(|it| it.action.as_str()));
+    let entry = [
+        cursor.to_string(),
+        time(bundle.time_ms),
+        bundle.id.to_string(),
+        as_text(&reference),
+        as_word(&actions.join(" ")),
+    ];
+    let mut write_row = |change: [String; 5]| output.write_record(entry.iter().chain(&change));
+    if changes.is_empty() {
+        return write_row(Default::default());
+    }
     changes.iter().try_for_each(|Change { ledger, account, kind, asset, change }| {
-        output.write_record([
-            cursor.to_string(),
-            time(bundle.time_ms),
-            bundle.id.to_string(),
-            as_text(&reference),
-            as_word(&actions.join(" ")),
+        write_row([
             as_word(ledger.as_str()),
             account.to_string(),
             kind.to_string(),

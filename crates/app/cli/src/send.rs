@@ -6,8 +6,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail};
 use sb_client::{ApiError, Client, Report, api};
 use sb_protocol::{
-    Address, Bundle, BundleId, Failure, Network, Reason, Reference, Salt, SignedBundle, Status, Step,
-    WaitingFor, Wallet, eip712,
+    Address, Bundle, BundleId, Failure, Network, Reference, Salt, SignedBundle, Status, Step, WaitingFor,
+    Wallet, eip712,
 };
 use serde_json::{Value, json};
 
@@ -118,16 +118,24 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .unwrap_or_else(|error| warn_of_repeating(&name, &format!("is saved, but this command {error:#}"))))
 }
 
-/// One that has failed because its `order` has landed already is printed with the id of the bundle that has.
+/// A failure is printed with the id of the bundle that has landed its `order`, if one has. Its reason does not tell:
+/// a repeat can fail on the seat that the first bundle has bought.
 async fn print_outcome(
     client: &Client,
     report: &Report,
     order: Option<api::GetReference>,
     format: Format,
 ) -> Result<ExitCode> {
-    let has_reference = order.is_some();
+    if let Status::Failed(Failure { step: Some(step @ 2..), .. }) = report.status
+        && order.is_some()
+    {
+        note!(
+            "note: the reference is step 1, so step {step} is the one that you gave as number {}",
+            step - 1
+        );
+    }
     if let Status::Failed(failure) = report.status
-        && let Some(order) = order.filter(|_| failure.reason == Reason::ReferenceUsed)
+        && let Some(order) = order
         && let Ok(api::Reading { value: Some(winner), .. }) = client.call(order).await
     {
         let (mut value, reason) = (serde_json::to_value(report)?, failure_in_words(&failure));
@@ -137,14 +145,6 @@ async fn print_outcome(
             format!("{} failed: {reason}\nthis order has landed already, as {winner}", report.id),
         )?;
         return Ok(ExitCode::FAILURE);
-    }
-    if let Status::Failed(Failure { step: Some(step @ 2..), .. }) = report.status
-        && has_reference
-    {
-        note!(
-            "note: the reference is step 1, so step {step} is the one that you gave as number {}",
-            step - 1
-        );
     }
     format.print_report(report)
 }

@@ -12,6 +12,8 @@ use jsonrpsee::{Methods, RpcModule};
 use rusqlite::{Connection, OpenFlags};
 use rustix::net::sockopt;
 use sb_client::ApiError;
+use serde_json::value::to_raw_value;
+use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use crate::answers::Snapshot;
 use crate::api::{Answer, MAX_ANSWER_BYTES, Question};
@@ -30,14 +32,15 @@ type Reader<Q> = fn(&Snapshot, Q) -> Result<<Q as Question>::Value>;
 
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     let mut methods = RpcModule::from_arc(shared.clone());
-    register(&mut methods, |snapshot, question| snapshot.holdings(question));
-    register(&mut methods, |snapshot, question| snapshot.history(question));
-    register(&mut methods, |snapshot, question| snapshot.orders(question));
-    register(&mut methods, |snapshot, question| snapshot.sales(question));
-    register(&mut methods, |snapshot, question| snapshot.seat_map(question));
-    register(&mut methods, |snapshot, question| snapshot.holders(question));
-    register(&mut methods, |snapshot, question| snapshot.feed(question));
-    register(&mut methods, |snapshot, question| snapshot.alarms(question));
+    let readers = Arc::new(Semaphore::new(READERS));
+    register(&mut methods, &readers, |snapshot, question| snapshot.holdings(question));
+    register(&mut methods, &readers, |snapshot, question| snapshot.history(question));
+    register(&mut methods, &readers, |snapshot, question| snapshot.orders(question));
+    register(&mut methods, &readers, |snapshot, question| snapshot.sales(question));
+    register(&mut methods, &readers, |snapshot, question| snapshot.seat_map(question));
+    register(&mut methods, &readers, |snapshot, question| snapshot.holders(question));
+    register(&mut methods, &readers, |snapshot, question| snapshot.feed(question));
+    register(&mut methods, &readers, |snapshot, question| snapshot.alarms(question));
     let look = Arc::new(move || observe(&shared, |_| Ok(())));
     match start(listener, methods, look, SILENCE) {
         Ok(server) => server.stopped().await,
@@ -70,18 +73,33 @@ fn start(
         .start(methods))
 }
 
-fn register<Q: Question + 'static>(methods: &mut RpcModule<Shared>, read: Reader<Q>) {
-    let registered = methods.register_blocking_method(Q::NAME, move |parameters, shared, _| {
-        answer(&shared, parameters.as_str().unwrap_or("{}"), read).map_err(|error| {
-            match error.downcast_ref::<ApiError>() {
-                Some(refusal) => ErrorObjectOwned::owned(refusal.code(), error.to_string(), Some(refusal)),
-                None => {
-                    ErrorObjectOwned::owned(ErrorCode::InternalError.code(), format!("{error:#}"), None::<()>)
-                }
-            }
-        })
+/// A call waits for one of the `readers` before it gets a thread, since a thread's queue would keep it after its client has gone.
+fn register<Q: Question + 'static>(
+    methods: &mut RpcModule<Shared>,
+    readers: &Arc<Semaphore>,
+    read: Reader<Q>,
+) {
+    let readers = readers.clone();
+    let registered = methods.register_async_method(Q::NAME, move |parameters, shared, _| {
+        let readers = readers.clone();
+        let answered = async move {
+            let reader = readers.acquire_owned().await?;
+            let reading = spawn_blocking(move || {
+                let _reader = reader;
+                Ok(to_raw_value(&answer(&shared, parameters.as_str().unwrap_or("{}"), read)?)?)
+            });
+            reading.await?
+        };
+        async move { answered.await.map_err(error_object) }
     });
     registered.expect("each method has its own name");
+}
+
+fn error_object(error: anyhow::Error) -> ErrorObjectOwned {
+    match error.downcast_ref::<ApiError>() {
+        Some(refusal) => ErrorObjectOwned::owned(refusal.code(), error.to_string(), Some(refusal)),
+        None => ErrorObjectOwned::owned(ErrorCode::InternalError.code(), format!("{error:#}"), None::<()>),
+    }
 }
 
 fn answer<Q: Question>(shared: &Shared, parameters: &str, read: Reader<Q>) -> Result<Answer<Q::Value>> {

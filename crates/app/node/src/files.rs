@@ -41,7 +41,12 @@ pub fn read_text(path: &Path) -> Result<String, SetupError> {
 }
 
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, SetupError> {
-    toml::from_str(&read_text(path)?).in_file(path)
+    parse_toml(&read_text(path)?).in_file(path)
+}
+
+/// Mail and git may change a file's line ends. The parser would keep those in a signed string of several lines.
+pub(crate) fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, toml::de::Error> {
+    toml::from_str(&text.replace("\r\n", "\n"))
 }
 
 pub(crate) fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), SetupError> {

@@ -214,7 +214,7 @@ impl NetworkFile {
     }
 
     pub(crate) fn parse(text: &str) -> Result<Self, String> {
-        let file: Self = toml::from_str(text).map_err(|error| {
+        let file: Self = files::parse_toml(text).map_err(|error| {
             // A later format may have keys that this program does not know.
             let missing = toml::from_str::<Outline>(text).ok().and_then(|it| it.format?.check().err());
             missing.map_or(error.to_string(), |missing| missing.to_string())

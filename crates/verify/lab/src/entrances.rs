@@ -4,7 +4,6 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rustls::{
-    RootCertStore,
     client::Resumption,
     crypto::{
         CryptoProvider,
@@ -15,7 +14,7 @@ use rustls::{
 use sb_client::{CallError, Client, Connection, TlsConfig};
 use sb_protocol::Name;
 
-use crate::eth::EthSocket;
+use crate::{eth::EthSocket, trust::Trusted};
 
 /// The gateways' public ports.
 #[derive(Debug, Clone)]
@@ -69,13 +68,12 @@ impl Entrances {
     reason = "as in the nodes: it lacks post-quantum key exchange, but needs only a C compiler"
 )]
 pub(crate) fn client_trusting(certificates: Vec<CertificateDer<'static>>) -> Result<Arc<TlsConfig>> {
-    let mut roots = RootCertStore::empty();
-    certificates.into_iter().try_for_each(|certificate| roots.add(certificate))?;
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    let provider = CryptoProvider { kx_groups, ..ring::default_provider() };
-    let mut client = TlsConfig::builder_with_provider(provider.into())
+    let provider = Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() });
+    let mut client = TlsConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Trusted::new(certificates, provider)?))
         .with_no_client_auth();
     client.resumption = Resumption::disabled();
     Ok(client.into())

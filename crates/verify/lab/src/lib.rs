@@ -30,6 +30,7 @@ mod progress;
 pub mod report;
 pub mod run;
 pub mod scenario;
+mod trust;
 pub mod workload;
 
 pub use entrances::Entrances;

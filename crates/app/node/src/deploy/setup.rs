@@ -271,7 +271,7 @@ impl Setup {
 
     fn parse<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
         let text = sb_protocol::text::decode(self.bytes(path)?).in_file(path)?;
-        Ok(toml::from_str(&text).in_file(path)?)
+        Ok(files::parse_toml(&text).in_file(path)?)
     }
 
     fn parse_if_there<T: DeserializeOwned>(&self, path: &Path) -> Result<Option<T>> {

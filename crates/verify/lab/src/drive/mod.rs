@@ -148,7 +148,9 @@ async fn meet(scenario: &Scenario, entrances: &Entrances) -> Result<(u64, Arc<Ne
     let seed =
         scenario.seed.context("seed: give the one that the network was made with, as in --set seed=1")?;
     ensure!(!entrances.urls.is_empty(), "--gateway: give at least one");
-    let network = entrances.client(0).call(GetNetwork {}).await.context("no gateway answers")?.network;
+    let client = entrances.client(0);
+    let silence = || format!("no gateway answers: {}", client.troubles().join("; "));
+    let network = client.call(GetNetwork {}).await.with_context(silence)?.network;
     let ledgers: Vec<_> = network.ledgers.iter().map(|ledger| (ledger.name, ledger.kind)).collect();
     let with_kind =
         |(name, family)| (name, if scenario.network.evm.contains(&name) { kind::EVM } else { family });

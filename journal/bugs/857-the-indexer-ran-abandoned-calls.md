@@ -1,0 +1,19 @@
+# An indexer ran the calls of clients that had gone
+
+**Found by** an independent test of the clients.
+
+**How it showed.** 64 clients asked for a large seat map for 10 s, and each gave up after 0.1 s. With no client left, the indexer then answered nothing for 25 to 46 s, not even `/healthz`.
+The SDK repeats a call after a second of silence, so at 40% of the capacity one pause of 5 s took the median wait from 40 ms to over 4 s, and it stayed there.
+
+**Cause.** Each call went straight to the queue of the runtime's four blocking threads. That queue has no bound, and keeps a call whose connection has closed.
+
+**Fix.** A call waits for one of four permits before it gets a thread. A call over HTTP that is dropped leaves that line. The pages take no permit, so they wait only for the calls that are running.
+
+**Test.** "an indexer drops the calls of clients that have hung up" in `e2e/lookups.test.mjs`. It compares processor time. Without the fix, abandoned calls cost 47 ticks where as many answered ones cost 49.
+
+## What is left
+
+- SQLite begins its write-ahead log again only while nobody reads. With eight clients that kept asking for a map of 60,000 seats during a sale at 1,500 tx/s, an index of 58 MB had a log of over 1 GB after 110 s. `usedBytes` and `daysLeft` leave the log out.
+  The writer should hold new readers back and truncate the log once it passes its bound, and the figures should then count it. The expected failure shows only the figure, since the growth takes minutes.
+- At 8,000 tx/s with 3 million users, the one writer filled its core within four minutes in one run, and the lag rose from 1 s to 2 to 4 s. A second run kept up for 200 s. Tables that are keyed by account change more pages for each transaction as they grow.
+- By reading, the calls of a WebSocket that has closed are still run.
