@@ -99,6 +99,10 @@ export async function pollOtherFilters() {
   // As after a restore: the id ends with the hash of the filter's first block, and one more byte.
   const replaced = (await call('eth_newBlockFilter')).replace(/.{16}(..)$/, `${'f'.repeat(16)}$1`)
   assert.equal((await attempt('eth_getFilterChanges', replaced)).error.code, -32000)
+  // Nobody remembers a filter with another salt, which follows the id's first byte.
+  const forgotten = open.replace(/^(0xf1..)(.)(.)/, (_, start, high, low) => `${start}${high}${low === '0' ? 1 : 0}`)
+  assert.match((await attempt('eth_getFilterChanges', forgotten)).error.message, /tell all again/)
+  assert.deepEqual(amountsIn(await call('eth_getFilterChanges', forgotten)), [2])
 
   assert.deepEqual([await call('eth_uninstallFilter', open), await call('eth_uninstallFilter', open)], [true, false])
   for (const id of [open, '0x1', open.slice(0, -2)]) assert.equal((await attempt('eth_getFilterChanges', id)).error.message, 'filter not found')

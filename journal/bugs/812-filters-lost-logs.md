@@ -29,6 +29,14 @@
 **Cost.** A poll that finds a new block costs one small log entry, and waits for its commit. The first fix [had rejected that](ethers-hears-events-twice.md#the-first-attempt), since strangers could have it written. So can they their transactions.
 A stock library polls every 4 s, so it falls behind above about 3,500 transfers a second, and loses none.
 
+**An independent test of this fix** found three more cases.
+
+- A filter that was installed after the backup, with an earlier `fromBlock`, outlived the restore. A ledger that has gone back now takes every filter that it does not know for replaced. Format 11 has no place to keep that.
+- A gateway of 0.4.0 took a cursor inside a block for a replaced one. A poll is now cut between blocks, unless its first block alone is too long. So until every gateway is upgraded, such a block can still end a filter with a false word of a restore.
+- A poll that two others have overtaken repeats its logs (`a_poll_that_two_others_have_overtaken_tells_nothing`, an expected failure). The ledger keeps only the last move, and cannot tell that poll from a repeated question whose move came first.
+
+No test has a poll that is refused for the gateway's room any more.
+
 **What is left.** An answer that is lost on its way still loses its logs (known issue 144a), since a poll does not say how far its client has got.
 
 **Tests.** `stories/filters.rs`, the tests of `rpc/polls.rs`, and `e2e/eth/listeners.mjs`. Two tests there asserted the old faults, and now assert the opposite: that a restart of everything repeats nothing, and that no poll of an overfull batch fails.

@@ -22,6 +22,8 @@ Found by: an independent test of known issues 705, 23 and 703, on real processes
 
 All of this is a leader's choice, so it holds in format 11.
 
+An independent test of this fix found that later lenders did prolong the wait, until the borrower expired. The line kept the earliest turn that had ever been among an account's parked lenders. It now keeps each one's (`a_lender_that_came_during_the_wait_does_not_take_over_from_one_that_has_ended`).
+
 ## Not chosen
 
 - Counting every earlier pending lender, even one that fails. It needs no extra look, but a hopeless chain of 30 takes 30 rounds, or 30 slots without rounds.

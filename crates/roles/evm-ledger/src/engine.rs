@@ -299,7 +299,9 @@ impl Engine for EvmEngine {
     }
 
     fn went_back(&mut self) {
-        self.cursors.mark_replaced();
+        if self.evm.config().format >= sb_protocol::format::since::LOGGED_CURSORS {
+            self.cursors.mark_replaced();
+        }
     }
 
     fn tells_of_state(&self, answer: &[u8]) -> bool {

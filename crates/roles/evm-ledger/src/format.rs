@@ -10,7 +10,7 @@ use sb_protocol::{BundleId, LinkAt, format::since, wire};
 use sb_store::{StreamId, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{queries::Recent, state::undo::Undo};
+use crate::{queries::Logged, state::undo::Undo};
 
 pub(crate) const ACCOUNTS: StreamId = StreamId(32);
 pub(crate) const SLOTS: StreamId = StreamId(33);
@@ -33,7 +33,7 @@ pub(crate) struct Checkpoint {
     pub(crate) spent: SpentFuel,
     /// From format 12. They follow the latest block, if there are any.
     #[serde(skip)]
-    pub(crate) cursors: Recent<sb_eth::CursorMove>,
+    pub(crate) cursors: Logged,
 }
 
 impl Checkpoint {
@@ -78,7 +78,7 @@ impl Checkpoint {
                 reverts: Reverts::default(),
                 low_nonces_from: None,
                 spent: SpentFuel::default(),
-                cursors: Recent::default(),
+                cursors: Logged::default(),
             },
             latest,
         ))

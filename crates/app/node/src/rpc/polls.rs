@@ -30,6 +30,12 @@ fn cursor_after(log: &Json) -> Option<Cursor> {
     Some(Cursor::within(block_number.to(), block_hash, log_index.to()))
 }
 
+/// That of one which has told of the whole block of `log`.
+fn cursor_after_block(log: &Json) -> Option<Cursor> {
+    let Place { block_number, block_hash, .. } = serde_json::from_str(log.get()).ok()?;
+    Some(Cursor::new(block_number.to(), block_hash))
+}
+
 /// A poll that has not moved its filter yet.
 pub(super) struct Poll {
     /// Logs or blocks' hashes, in order.
@@ -61,8 +67,12 @@ impl Poll {
             bytes > most_bytes
         };
         let Some(fitting) = self.found.iter().position(overflows) else { return };
-        self.found.truncate(fitting);
-        match (self.found.last().and_then(cursor_after), &mut self.advance) {
+        // It ends inside a block only if not even the first fits.
+        let cut_block = cursor_after_block(&self.found[fitting]);
+        let whole = self.found.partition_point(|it| cursor_after_block(it) < cut_block);
+        self.found.truncate(if whole > 0 { whole } else { fitting });
+        let cursor = self.found.last().and_then(if whole > 0 { cursor_after_block } else { cursor_after });
+        match (cursor, &mut self.advance) {
             (Some(cursor), Some(advance)) => advance.to = cursor,
             _ => *self = Self::of_nothing(),
         }
@@ -126,6 +136,16 @@ mod tests {
             assert!(std::mem::replace(&mut cursor, next) < next);
         }
         assert_eq!(told, Vec::from_iter((0..250).map(|index| Some(Cursor::within(5, HASH, index)))));
+    }
+
+    /// Gateways of format 11 know no other cursor.
+    #[test]
+    fn a_poll_is_cut_between_blocks_if_the_first_fits() {
+        let mut poll = poll(Cursor::new(3, HASH), 250);
+        let earlier = serde_json::json!({ "blockNumber": "0x4", "blockHash": HASH, "logIndex": "0x0" });
+        poll.found.insert(0, json(&earlier));
+        share_room([&mut poll], 0);
+        assert_eq!((poll.found.len(), poll.advance.unwrap().to), (1, Cursor::new(4, HASH)));
     }
 
     #[test]

@@ -315,3 +315,24 @@ fn a_bundle_waits_for_the_funds_that_one_for_a_down_ledger_brings_for_as_long_as
     stage.save_steps(1, pay([hub, down], borrower.address()));
     assert!(stage.waits_ms(id) <= 1100);
 }
+
+#[test]
+fn a_lender_that_came_during_the_wait_does_not_take_over_from_one_that_has_ended() {
+    let ([down, hub, other], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    empty_all_wallets(&mut stage, hub);
+    stage.ledger(down).is_up = false;
+    stage.wait_ms(1000);
+    let borrower = Wallet::derive(0, "borrower", 0);
+    let pay = |ledgers: [Name; 2], to| move |payer, _| ledgers.map(|it| Step::transfer(it, payer, to, 1));
+    let payer = Wallet::derive(0, "lender", 0);
+    let mut lender = stage.sign(&payer, 1, pay([hub, down], borrower.address())).remove(0).bundle;
+    lender.expires_at -= 480;
+    let lender = stage.save_signed(&[payer.sign(lender)]).remove(0).unwrap();
+    let spend = stage.sign(&borrower, 1, pay([hub, other], Address([7; 20])));
+    let id = stage.save_signed(&spend).remove(0).unwrap();
+    stage.wait_ms(8000);
+    let later = stage.save_steps(1, pay([hub, down], borrower.address())).remove(0).unwrap();
+    assert!(stage.is_pending(lender) && stage.is_pending(id));
+    stage.wait_ms(30_000);
+    assert!(!stage.is_pending(lender) && stage.is_pending(later) && !stage.is_pending(id));
+}

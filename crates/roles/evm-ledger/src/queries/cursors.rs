@@ -18,7 +18,7 @@ const MOVE_US: u64 = 100;
 
 /// A bounded map of filters: the newer generation, and the older.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Recent<V>([BTreeMap<B256, V>; 2]);
+struct Recent<V>([BTreeMap<B256, V>; 2]);
 
 impl<V> Default for Recent<V> {
     fn default() -> Self {
@@ -27,10 +27,6 @@ impl<V> Default for Recent<V> {
 }
 
 impl<V> Recent<V> {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.iter().all(BTreeMap::is_empty)
-    }
-
     fn get(&self, filter: &B256) -> Option<&V> {
         self.0.iter().find_map(|generation| generation.get(filter))
     }
@@ -44,30 +40,48 @@ impl<V> Recent<V> {
     }
 }
 
+/// What the log has made of the cursors.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Logged {
+    /// Each filter's last move.
+    moves: Recent<CursorMove>,
+    /// Whether a recovery has ever given up entries. A filter that has no move may then have been installed in those.
+    has_gone_back: bool,
+}
+
+impl Logged {
+    pub(crate) fn is_empty(&self) -> bool {
+        !self.has_gone_back && self.moves.0.iter().all(BTreeMap::is_empty)
+    }
+}
+
 pub(crate) struct Cursors {
-    /// Each filter's last move. This is replicated.
-    pub(crate) logged: Recent<CursorMove>,
+    /// This is replicated.
+    pub(crate) logged: Logged,
     /// What gateways have told this replica.
     heard: RefCell<Recent<U256>>,
 }
 
 impl Cursors {
-    pub(crate) fn new(logged: Recent<CursorMove>) -> Self {
+    pub(crate) fn new(logged: Logged) -> Self {
         Self { logged, heard: RefCell::default() }
     }
 
     /// Raises what this replica has heard of `filter` to `at_least`, and returns its cursor.
     pub(super) fn raise(&self, filter: B256, at_least: U256) -> U256 {
         let mut heard = self.heard.borrow_mut();
-        let known = heard.get(&filter).copied().max(self.logged.get(&filter).map(|last| last.to));
+        let known = heard.get(&filter).copied().max(self.logged.moves.get(&filter).map(|last| last.to));
         let cursor = at_least.max(known.unwrap_or_default());
+        if cursor.is_zero() && self.logged.has_gone_back {
+            return CursorMove::REPLACED;
+        }
         heard.insert(filter, cursor);
         cursor
     }
 
     /// Has `wanted` logged, unless its cursor has moved on. Then it says whether the poll may tell what it has found.
     pub(super) fn ask_to_move(&self, filter: B256, wanted: CursorMove, is_logged: bool) -> Queried {
-        let may_tell = match self.logged.get(&filter) {
+        let may_tell = match self.logged.moves.get(&filter) {
             _ if !is_logged => {
                 self.raise(filter, wanted.to);
                 true
@@ -85,16 +99,17 @@ impl Cursors {
 
     /// Each filter may have told of blocks that a recovery has given up.
     pub(crate) fn mark_replaced(&mut self) {
-        let moves = self.logged.0.iter_mut().flat_map(BTreeMap::values_mut);
+        self.logged.has_gone_back = true;
+        let moves = self.logged.moves.0.iter_mut().flat_map(BTreeMap::values_mut);
         moves.for_each(|last| last.to = last.to.max(CursorMove::REPLACED));
     }
 
     /// Applies what [`Cursors::ask_to_move`] has had logged.
     pub(crate) fn apply(&mut self, note: &[u8]) {
         if let Ok((filter, wanted)) = wire::decode::<(B256, CursorMove)>(note)
-            && self.logged.get(&filter).is_none_or(|last| last.to <= wanted.from)
+            && self.logged.moves.get(&filter).is_none_or(|last| last.to <= wanted.from)
         {
-            self.logged.insert(filter, wanted);
+            self.logged.moves.insert(filter, wanted);
         }
     }
 }
@@ -105,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_cursor_only_rises_and_is_forgotten_only_while_it_is_idle() {
-        let (cursors, [used, idle]) = (Cursors::new(Recent::default()), [1, 2].map(B256::repeat_byte));
+        let (cursors, [used, idle]) = (Cursors::new(Logged::default()), [1, 2].map(B256::repeat_byte));
         let read_both = |at_least| [used, idle].map(|filter| cursors.raise(filter, at_least));
         assert_eq!([U256::ONE, U256::ZERO].map(read_both), [[U256::ONE; 2]; 2]);
         for other in 0..3 * CURSORS_PER_GENERATION {

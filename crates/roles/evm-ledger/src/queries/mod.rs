@@ -10,7 +10,7 @@ mod history;
 mod state;
 
 use bytes::Bytes;
-pub(crate) use cursors::{Cursors, Recent};
+pub(crate) use cursors::{Cursors, Logged};
 use sb_eth::{Answer, Heads, Info, Query, Unanswerable};
 use sb_evm::Key;
 use sb_ledger::engine::{Queried, Reply};

@@ -181,7 +181,7 @@ fn a_head_names_its_format_from_format_11_and_is_read_back_whole_in_each() {
 #[test]
 fn a_restore_ends_every_filter_and_an_override_that_lists_its_losses_ends_none() {
     let (filter, wanted) = (B256::ZERO, CursorMove { from: U256::ZERO, to: U256::ONE, token: 1 });
-    for (is_complete, expected) in [(true, wanted.to), (false, CursorMove::REPLACED)] {
+    for (is_complete, expected) in [(true, [wanted.to, U256::ZERO]), (false, [CursorMove::REPLACED; 2])] {
         let mut chain = Chain::found(12);
         let ask = |chain: &Chain, query: Query| {
             chain.machine.core.engine().query(&chain.store, &query.encode(), 0).reply
@@ -193,11 +193,14 @@ fn a_restore_ends_every_filter_and_an_override_that_lists_its_losses_ends_none()
 
         chain.log(Command::Lost { singles: Vec::new(), is_complete, has_forked: false });
         chain.restart();
-        let Reply::Unchecked(cursor) = ask(&chain, Query::RaiseCursor { filter, at_least: U256::ZERO })
-        else {
-            panic!("a cursor is read at once")
-        };
-        assert_eq!(cursor, sb_protocol::wire::encode(&Answer::Word(expected)));
+        // The second may have been installed in what was given up.
+        for (filter, expected) in [filter, B256::repeat_byte(1)].into_iter().zip(expected) {
+            let Reply::Unchecked(cursor) = ask(&chain, Query::RaiseCursor { filter, at_least: U256::ZERO })
+            else {
+                panic!("a cursor is read at once")
+            };
+            assert_eq!(cursor, sb_protocol::wire::encode(&Answer::Word(expected)));
+        }
     }
 }
 

@@ -136,7 +136,10 @@ impl Scene {
 fn a_send_is_answered_at_the_cut_and_costs_no_read_but_that_of_its_nonce() {
     let mut scene = Scene::after_cut(EthMethod::Send(transaction().into()), APPLIED);
     assert_eq!(scene.answer(), Some(its_hash()));
-    assert!(asked_beside_nonces(&mut scene.stage).is_empty());
+    let Request::Query { question, .. } = scene.stage.asked(MONEY).request else {
+        panic!("it is saved once")
+    };
+    assert!(matches!(Query::decode(&question), Some(Query::UsedNonces(nonces)) if nonces.len() == 1));
 }
 
 #[test]
@@ -213,7 +216,6 @@ fn a_call_that_came_before_the_cut_gets_no_hash_however_late_it_hears_of_that() 
     }
 }
 
-/// Every call about a filter begins with its cursor.
 /// The stage's random number is always 42.
 #[test]
 fn estimates_vary_upwards_but_not_for_a_plain_payment_nor_beyond_the_callers_limit() {

@@ -120,7 +120,7 @@ fn a_sale_sells_each_seat_once_and_none_unpaid_though_every_ledger_vetoes_a_tent
 }
 
 #[test]
-fn a_log_can_be_expected_once_the_network_is_switched_and_then_only_who_gets_a_ticket_pays() {
+fn with_an_expected_log_only_who_gets_a_ticket_pays() {
     let (mut story, mut auditor) = (Story::start(0, network(), genesis(40, 100)), sb_sim::Auditor::default());
     let purchase = |story: &mut Story, user: u64, owner: u64, token: Option<u8>| {
         let mint = [

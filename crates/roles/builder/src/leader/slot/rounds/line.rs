@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use hashbrown::{HashMap, hash_map::Entry};
+use hashbrown::HashMap;
 use sb_protocol::{BundleId, CheckedBundle, Load, Name};
 
 use super::super::{
@@ -63,11 +63,12 @@ pub(super) struct Line {
     unstaged_weight: usize,
     /// None is empty.
     queues: BTreeMap<Until, Queue>,
-    parked: HashMap<BundleId, (Until, u64)>,
+    /// What each waits for, its turn, and its first turn.
+    parked: HashMap<BundleId, (Until, u64, u64)>,
     /// The queues that the next draft has had its share of.
     released: BTreeSet<Until>,
-    /// The accounts that parked bundles credit, each with how many do, and the earliest first turn that has been among them.
-    awaited: HashMap<Account, (usize, u64)>,
+    /// The accounts that parked bundles credit, each with the first turn of every bundle that does.
+    awaited: BTreeSet<(Account, u64)>,
     /// How often each bundle has been put off in this slot, and by which ledger last.
     put_off: HashMap<BundleId, (u8, Name)>,
 }
@@ -96,9 +97,9 @@ impl Line {
         })
     }
 
-    /// If a parked bundle credits `account`, a turn that is no later than the earliest such bundle's.
+    /// The first turn of the earliest parked bundle that credits `account`.
     pub(super) fn first_parked_lender(&self, account: &Account) -> Option<u64> {
-        self.awaited.get(account).map(|&(_, turn)| turn)
+        self.awaited.range((*account, 0)..=(*account, u64::MAX)).next().map(|&(_, turn)| turn)
     }
 
     /// Those that the present round lacks, and that the next will try.
@@ -146,15 +147,12 @@ impl Line {
 
     pub(super) fn park(&mut self, cx: &Context, until: Until, turn: u64, bundle: &Arc<CheckedBundle>) {
         self.forget(&bundle.id);
-        self.parked.insert(bundle.id, (until, turn));
+        let first_turn = cx.core().first_turn(turn);
+        self.parked.insert(bundle.id, (until, turn, first_turn));
         let queue = self.queues.entry(until).or_default();
         queue.bundles.insert(turn, bundle.clone());
         queue.load.insert(bundle.weight());
-        let first_turn = cx.core().first_turn(turn);
-        for account in credited(&bundle.bundle) {
-            let (count, earliest) = self.awaited.entry(account).or_insert((0, first_turn));
-            (*count, *earliest) = (*count + 1, first_turn.min(*earliest));
-        }
+        self.awaited.extend(credited(&bundle.bundle).map(|account| (account, first_turn)));
     }
 
     /// Has the bundle `id` go into the next draft, if it is parked.
@@ -165,7 +163,7 @@ impl Line {
 
     /// Takes out the bundle `id` and returns its turn, if it is parked.
     pub(super) fn forget(&mut self, id: &BundleId) -> Option<u64> {
-        let (until, turn) = Some(&mut self.parked).filter(|it| !it.is_empty())?.remove(id)?;
+        let (until, turn, first_turn) = Some(&mut self.parked).filter(|it| !it.is_empty())?.remove(id)?;
         let queue = self.queues.get_mut(&until).expect("it was parked there");
         let bundle = queue.bundles.remove(&turn).expect("it was parked there");
         queue.load.remove(bundle.weight());
@@ -173,13 +171,7 @@ impl Line {
             self.queues.remove(&until);
         }
         for account in credited(&bundle.bundle) {
-            let Entry::Occupied(mut lenders) = self.awaited.entry(account) else {
-                unreachable!("it was counted")
-            };
-            lenders.get_mut().0 -= 1;
-            if lenders.get().0 == 0 {
-                lenders.remove();
-            }
+            self.awaited.remove(&(account, first_turn));
         }
         Some(turn)
     }
