@@ -200,7 +200,10 @@ impl Follower {
                 futures_util::future::join_all(some.iter().map(|it| self.source.block(it.height, patience)));
             for (known @ &Unpinned { height, hash, .. }, fetched) in some.iter().zip(reads.await) {
                 match fetched? {
-                    Fetched::Block(block) if !known.matches(&block) => {
+                    Fetched::Block(block)
+                        if !known.matches(&block)
+                            || self.source.is_evm() && known.has_landed_anew(&block) =>
+                    {
                         return Ok(Some(Tip { height, hash, ..self.tip }));
                     }
                     Fetched::Block(_) | Fetched::Pruned => {}

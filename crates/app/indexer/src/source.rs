@@ -106,14 +106,17 @@ impl Source {
         (block.seal.header.parent == parent.seal.hash).then_some(block)
     }
 
+    pub(crate) fn is_evm(&self) -> bool {
+        self.network.ledger(self.ledger).is_some_and(|it| it.kind == kind::EVM)
+    }
+
     pub(crate) async fn transfers(
         &mut self,
         block: &Block,
         sealed: u64,
         patience: Duration,
     ) -> Result<Vec<Transfer>> {
-        let is_evm = self.network.ledger(self.ledger).is_some_and(|it| it.kind == kind::EVM);
-        if is_evm && self.shared.files.has_shop(self.ledger)? {
+        if self.is_evm() && self.shared.files.has_shop(self.ledger)? {
             self.logs.read(block, sealed, patience).await
         } else {
             Ok(Vec::new())

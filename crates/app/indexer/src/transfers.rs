@@ -91,6 +91,10 @@ impl TransferReader {
         let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
         let (mut due_below, mut last_possible) = (0, None);
         self.read = self.read.split_off(&number);
+        // A restore ends the connection, and may have replaced what was read ahead on it.
+        if !self.connection.as_ref().is_some_and(Connection::is_open) {
+            self.read.clear();
+        }
         while !wanted.is_empty() {
             if !self.read.contains_key(&number) {
                 if number > height + 1 {

@@ -1,7 +1,8 @@
 //! The blocks whose contents a restore can change without changing any header that has been read. No I/O.
 //!
 //! A header is signed before its linked parts are settled. So their outcomes are *pinned* only by a later header, which
-//! was sealed after that. Until then a restore may open the link again, and decide it another way.
+//! was sealed after that. Until then a restore may open the link again, and decide it another way. On an EVM ledger the
+//! same outcomes can then make other logs, since a part's logs are made as it is settled.
 
 use sb_protocol::{Block, Hash, root};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,12 @@ impl Unpinned {
         (self.hash, self.void) == (block.seal.hash, void_root(block))
     }
 
+    /// Whether `block` has committed parts, and has been settled anew. The time tells that, since it is in the ledger's log.
+    pub(crate) fn has_landed_anew(&self, block: &Block) -> bool {
+        block.linked.iter().any(|it| !it.committed.is_empty())
+            && settled_at_ms(block) != Some(self.settled_at_ms)
+    }
+
     /// Whether a `later` block ends its watch. The lower bound keeps that from lasting long after its ledger's time has gone back.
     pub(crate) fn is_pinned_by(&self, later: &Block) -> bool {
         !(self.sealed_at_ms..=self.settled_at_ms).contains(&later.seal.header.sealed_at_ms)
@@ -32,11 +39,16 @@ impl Unpinned {
 pub(crate) fn advance(unpinned: &mut Vec<Unpinned>, block: &Block) {
     let (height, sealed_at_ms) = (block.seal.header.height, block.seal.header.sealed_at_ms);
     unpinned.retain(|it| !it.is_pinned_by(block));
-    let with_parts = block.linked.iter().filter(|it| !it.committed.is_empty() || !it.void.is_empty());
-    if let Some(settled_at_ms) = with_parts.map(|it| it.settled_at_ms).max() {
+    if let Some(settled_at_ms) = settled_at_ms(block) {
         let (hash, void) = (block.seal.hash, void_root(block));
         unpinned.push(Unpinned { height, hash, void, sealed_at_ms, settled_at_ms });
     }
+}
+
+/// When its last part was settled, if it has any.
+fn settled_at_ms(block: &Block) -> Option<u64> {
+    let with_parts = block.linked.iter().filter(|it| !it.committed.is_empty() || !it.void.is_empty());
+    with_parts.map(|it| it.settled_at_ms).max()
 }
 
 /// The header covers the accepted parts, so the void ones tell all the outcomes.

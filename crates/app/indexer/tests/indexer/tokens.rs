@@ -217,6 +217,44 @@ async fn a_part_that_a_restore_has_voided_is_not_searched_for_without_end() {
 }
 
 #[tokio::test]
+async fn a_part_that_a_restore_settles_anew_under_the_same_header_has_its_new_logs() {
+    for (retention_s, is_restarted) in [(None, false), (Some(86_400), false), (Some(86_400), true)] {
+        let (mut stage, ledger) = (Stage::new().await, Name::new("rollup"));
+        let mut bought = payment(ALICE, 1);
+        bought.steps.push(Step::call(ledger, ALICE, SELLER, &[1][..]));
+        stage.gateway.chains().network.retention_s = retention_s;
+        stage.gateway.chains().add_ledger(ledger, kind::EVM);
+        stage.gateway.chains().land(&[]);
+        stage.caught_up(0).await;
+        let bundle = Some(stage.id(&bought));
+        let settle = |chains: &mut Chains, at_ms, minted: u64| {
+            chains.eth = Eth { bundle, minted: U256::from(minted), ..Eth::default() };
+            chains.blocks.get_mut(&ledger).unwrap()[1].linked[0].settled_at_ms = at_ms;
+        };
+        {
+            let mut chains = stage.gateway.chains();
+            chains.land(&[&bought]);
+            settle(&mut chains, 2100, 9);
+        }
+        stage.caught_up(0).await;
+        assert_eq!(alices_tokens(&stage).await, ("9 [] []".into(), true));
+        stage.indexer.take_if(|_| is_restarted);
+
+        settle(&mut stage.gateway.chains(), 2900, 6);
+        stage.gateway.chains().land(&[]);
+        if is_restarted {
+            stage.indexer = Some(stage.start(crate::genesis()).unwrap());
+        }
+
+        let has_next_block =
+            async || stage.ask(GetAlarms::default()).await.as_of.heights.get(&ledger) == Some(&3);
+        until("it has the next block", has_next_block).await;
+        assert_eq!(alices_tokens(&stage).await, ("6 [] []".into(), true));
+        assert_eq!(stage.caught_up(1).await.len(), 1);
+    }
+}
+
+#[tokio::test]
 async fn a_read_that_fails_between_two_eth_blocks_is_repeated_whole() {
     let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
     let [first, second] = [1, 2].map(|amount| {
