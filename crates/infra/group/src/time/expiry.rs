@@ -167,11 +167,12 @@ impl<L: Leader> Context<'_, L> {
     /// While its witnesses deny a ledger's time, the start of the last slot that a new single may need. Otherwise 0.
     /// One that expires before that might neither land nor fail.
     fn disputed_ms(&self) -> u64 {
-        if !self.saves_singles() {
-            return 0;
-        }
-        let is_denied = self.bounds().latest_ms.is_some_and(|it| it < self.time_ms());
-        if is_denied { self.start_ms(self.slot() + 2) } else { 0 }
+        if self.saves_singles() && self.is_time_denied() { self.start_ms(self.slot() + 2) } else { 0 }
+    }
+
+    /// Whether its witnesses say that the group's time is ahead.
+    pub fn is_time_denied(&self) -> bool {
+        self.bounds().latest_ms.is_some_and(|it| it < self.time_ms())
     }
 
     /// The group's time after any step that is about to come, as far as most gateways bear it out, or 0.

@@ -9,7 +9,7 @@ mod wanted;
 
 use sb_execution::{
     Authority, Effect, Effects, Key, Keys, MAX_CELL_BYTES, State, Verdict, View,
-    kinds::Marketplace,
+    kinds::{Marketplace, Seat},
     run_early_single, run_on_keys,
     size::{COUNTER_BYTES, SizedState, cap_bytes, cell_bytes},
 };
@@ -91,7 +91,10 @@ impl RulesEngine {
             Effect::Read => false,
             Effect::Write(_) => {
                 let cell = self.state.cell(key);
-                *key == Authority::cap() || cell.open_read || cell.open_write.is_some()
+                // The next block has no slot yet, and after a step back of the time the cart is in force in it.
+                let takes_a_cart =
+                    self.format >= since::WITNESSED_CARTS && Seat::has_lapsed(key, &cell.value);
+                *key == Authority::cap() || cell.open_read || cell.open_write.is_some() || takes_a_cart
             }
         }
     }
