@@ -162,3 +162,40 @@ async fn a_change_of_keys_that_cannot_be_made_is_refused_with_its_cause() {
     fs::write(&path, fs::read_to_string(&path).unwrap().lines().next().unwrap()).unwrap();
     assert_refused(fleet.run("backup safe").await, "payments-0.key does not match the network file");
 }
+
+/// Known issue 820. The operator does what the manual says after a theft.
+#[tokio::test]
+#[should_panic(expected = "the thief has the key that is in service")]
+async fn one_change_of_a_key_ends_a_theft_though_a_key_was_announced_before() {
+    let mut fleet = Fleet::found(3).await;
+    fleet.run_admin("change-key payments-0 --only-announce").await.unwrap();
+    let victim = fleet.node_on(1, PAYMENTS);
+    let loot = async || {
+        let secrets = fs::read_to_string(fleet.path_of(victim, "group.key")).ok()?;
+        let key =
+            |it| GroupKey::from_secret(format!("0x{it}").parse::<sb_protocol::Hash>().unwrap().0).public();
+        Some(Vec::from_iter(secrets.split_whitespace().map(key))).filter(|it| it.len() == 2)
+    };
+    let stolen = eventually("the replica has both secrets", loot).await;
+
+    fleet.change(&format!("replace-replica {victim}")).await;
+    fleet.run_admin("change-key payments-0").await.unwrap();
+
+    let change = last_change(&fleet, PAYMENTS).unwrap();
+    assert!(change.is_done());
+    assert!(!stolen.contains(&change.key), "the thief has the key that is in service");
+}
+
+/// Known issue 853a.
+#[tokio::test]
+#[should_panic(expected = "it blames a group that is well")]
+async fn an_operators_folder_from_before_a_change_of_the_authority_is_refused_as_out_of_date() {
+    let fleet = Fleet::found(3).await;
+    copy(&fleet.path("operator"), &fleet.path("old-operator"));
+    fleet.run_admin("change-key authority").await.unwrap();
+    fleet.all_is_well().await;
+
+    let refusal = fleet.run("admin change-key payments-0 --operator old-operator").await.unwrap_err();
+
+    assert!(!refusal.contains("has no ready majority"), "it blames a group that is well: {refusal}");
+}

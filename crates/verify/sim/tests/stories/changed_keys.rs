@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
-use sb_client::api::{GetReceipt, GetStatus, WaitForOutcome};
+use sb_client::api::{GetNetwork, GetReceipt, GetStatus, WaitForOutcome};
 use sb_group::{Message, Request, SignedMark, WitnessMessage};
 use sb_protocol::{BundleId, Forgery, NodeId, Receipt, Status};
 use sb_replica::{Mark, probe::Progress};
@@ -124,6 +124,40 @@ fn a_replica_that_has_missed_the_change_stands_still_until_it_is_given_the_secre
         assert!(buy(&mut story, 4).verify(story.newest_network()).is_ok());
         assert!(story.members(group).into_iter().all(|id| story.troubles(id).is_empty()));
     }
+}
+
+/// Known issues 706 and 842a.
+#[test]
+#[should_panic(expected = "the ledger has stopped, with two of its three replicas running")]
+fn a_ledger_outlasts_a_dead_replica_though_another_has_missed_a_change_of_its_key() {
+    let mut story = start();
+    let absent = follower(&mut story, CASH);
+    story.kill(absent);
+    story.change_key(CASH, &[absent]);
+    story.boot(absent);
+    story.wait_ms(20_000);
+    pay(&mut story);
+
+    let dead = story.members(CASH).into_iter().find(|&id| id != absent).unwrap();
+    story.kill(dead);
+    story.wait_ms(10_000);
+    let single = story.sign_payment(&Story::user(1), 60, &[CASH]);
+    let answer = story.send(&single);
+    assert!(answer.is_ok(), "the ledger has stopped, with two of its three replicas running: {answer:?}");
+}
+
+/// Known issue 842b.
+#[test]
+#[should_panic(expected = "it gives out the old keys")]
+fn a_gateway_that_was_down_during_a_change_of_keys_learns_the_new_key() {
+    let (mut story, absent) = (start(), NodeId::gateway(1));
+    story.kill(absent);
+    story.change_key(CASH, &[absent]);
+    story.boot(absent);
+    story.wait_ms(20_000);
+    let [present, returned] = [0, 1].map(|it| story.ask(it, GetNetwork {}).unwrap().network.key_changes);
+    assert_eq!(present.of(CASH).len(), 1);
+    assert!(returned == present, "it gives out the old keys");
 }
 
 /// Whole machines go back, so the ledger has neither the new key nor the revisions that name it.

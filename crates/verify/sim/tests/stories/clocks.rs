@@ -920,3 +920,27 @@ fn a_single_that_is_in_time_for_its_cut_lands_after_an_outage_though_the_witness
     }
     assert_eq!(lost, [0; 0]);
 }
+
+/// Known issue 877. Each host has the nodes of one number. Journal: journal/bugs/877-a-dead-hosts-clock-still-votes.md.
+#[test]
+#[should_panic(expected = "a good single is refused as expired")]
+fn the_wrong_clock_of_a_host_that_is_switched_off_has_no_vote() {
+    let send_beside_a_dead_host = |its_error_ms| {
+        let network = Network { gateways: vec![0, 1, 2], ..Story::network(&CASH_AND_TICKETS) };
+        let mut story = Story::start(0, network, genesis(2, 1000));
+        let [running, dead] =
+            [0, 2].map(|host| Vec::from_iter(story.nodes().into_iter().filter(|id| id.number == host)));
+        dead.iter().for_each(|&id| story.move_clock(id, its_error_ms));
+        story.wait_ms(30_000);
+        dead.iter().for_each(|&id| story.kill(id));
+        story.wait_ms(30_000);
+        running.iter().for_each(|&id| story.move_clock(id, 60_000));
+        story.wait_ms(30_000);
+        let single = pay_on(&mut story, &[CASH], 30);
+        story.ask(1, SendBundle { bundle: single.into() })
+    };
+    send_beside_a_dead_host(0).expect("one wrong clock does no harm");
+    let answer = send_beside_a_dead_host(60_000);
+    assert!(answer != Err(Refusal::Expired.into()), "a good single is refused as expired");
+    answer.unwrap();
+}

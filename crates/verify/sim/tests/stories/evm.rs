@@ -563,6 +563,21 @@ fn of_two_equal_payments_before_one_cut_exactly_one_gets_the_hash() {
     }
 }
 
+/// Known issue 89. Two processes of one shop have taken the same nonce, and each means to pay.
+#[test]
+#[should_panic(expected = "2 payments are confirmed, and 1 arrived")]
+fn each_of_two_equal_payments_that_is_confirmed_arrives() {
+    let mut story = Story::start(0, network(), genesis(2, 1));
+    let answers = [0, 1].map(|gateway| {
+        let call = story.begin_eth_on(gateway, 1, CASH, pay_shop(1));
+        story.wait_ms(2000);
+        story.eth_answer(call)
+    });
+    let confirmed = answers.iter().filter(|it| matches!(it, Ok(Ok(_)))).count() as u64;
+    let arrived = story.balance(CASH, SHOP).unwrap();
+    assert!(confirmed == arrived, "{confirmed} payments are confirmed, and {arrived} arrived");
+}
+
 /// Known issue 98. Journal: journal/bugs/nonce-gap-told-as-held.md.
 #[test]
 #[should_panic(expected = "nonce too high: next nonce 0, tx nonce 1")]

@@ -3,6 +3,7 @@
 mod after_overrides;
 mod archives;
 mod batches;
+mod carts;
 mod chains;
 mod chance;
 mod changed_keys;
@@ -72,6 +73,7 @@ mod silent_ledgers;
 mod simulations;
 mod sites;
 mod size;
+mod slow_ledgers;
 mod snapshots;
 mod stalled_bundles;
 mod stalls;

@@ -4,10 +4,12 @@ use std::{cell::Cell, rc::Rc};
 
 use sb_group::{Message, RecoveryMessage, RecoveryStatus};
 use sb_protocol::{NodeId, wire};
+use sb_replica::Standing;
 use sb_sim::Story;
 
 use crate::{
     CASH,
+    machines::follower,
     unprotected::{
         CASH_0, cut_off_from_archives, lose_every_disk, pay, recover_whole, start, start_with_damaged_tails,
         try_recovery,
@@ -85,4 +87,30 @@ fn a_gateway_that_falls_silent_after_its_first_answer_counts_as_down_in_the_end(
     assert!(matches!(story.recovery(CASH_0), Some(RecoveryStatus::Working(_))));
     story.wait_ms(15_000);
     assert_eq!(story.recovery(CASH_0), Some(RecoveryStatus::NeedsConsent { lost: 0, is_complete: false }));
+}
+
+/// Known issue 842c. `/readyz` and `admin restart` go by these words of the follower and its leader.
+#[test]
+#[should_panic(expected = "it counts as ready")]
+fn a_follower_that_is_far_behind_is_not_ready() {
+    let mut story = start(0);
+    let (leader, behind) = (story.leader(CASH), follower(&mut story, CASH));
+    story.freeze(behind, true);
+    for _ in 0..400 {
+        let single = story.sign_payment(&Story::user(1), 60, &[CASH]);
+        story.send(&single).unwrap();
+        story.wait_ms(50);
+    }
+    // Heartbeats reach it, and the entries that it lacks do not.
+    story
+        .lie(move |_, to, bytes| if to == behind && bytes.len() > 1000 { Default::default() } else { bytes });
+    story.freeze(behind, false);
+    story.wait_ms(5000);
+    let [leaders, own] = [leader, behind].map(|id| story.replica(id).unwrap());
+    let lacking = leaders.commit_index - own.last_index;
+    let is_counted_on =
+        leaders.members.iter().any(|it| it.number == behind.number && it.standing == Some(Standing::Good));
+    let is_ready = own.waiting_for.is_none() && !own.lacks_history && is_counted_on;
+    assert!(lacking > 200, "the story needs a follower that is behind, and it lacks {lacking} entries");
+    assert!(!is_ready, "it counts as ready, and lacks {lacking} entries");
 }

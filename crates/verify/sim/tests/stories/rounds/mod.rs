@@ -8,6 +8,7 @@ mod funding;
 mod late_messages;
 mod steps;
 mod stragglers;
+mod waits;
 
 use sb_client::api::{GetBlock, GetHead, GetPart, GetReceipt};
 use sb_ledger::StandardPolicy;
