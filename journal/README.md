@@ -28,6 +28,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 
 | decision | what decided it |
 | --- | --- |
+| [Rounds that do not wait](rounds-that-do-not-wait.md), designed and not built | Simulated: beside one slow ledger, the others' p99 falls from up to 878 ms to 78. |
 | [Decide bundles in rounds](rounds.md) | Bundles' p99 fell from 1,020 ms to about 70. |
 | [A round goes on without its stragglers](stragglers.md) | Beside two busy EVM ledgers, the other bundles' median fell from 133 ms to 108. |
 | [A round is a small link, and the end has no votes](a-ledgers-rounds.md) | Reasoned: votes, certificates and receipts keep their forms. |
@@ -65,6 +66,8 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 
 | decision | what decided it |
 | --- | --- |
+| [A doubt stops only what it bears on](a-doubt-stops-only-what-it-bears-on.md) | A pause of 3 s beside one down ledger had stopped all bundles. |
+| [Lateness is not loss](lateness-is-not-loss.md) | Restarted replicas on a thin link caught up in 3 s, where they never had. |
 | [Use the `raft` crate](raft-library.md) | Reasoned: it does no I/O, so the simulator can run it. |
 | [Replace a leader quickly](failover.md) | A killed leader costs 21 ms, against 326. |
 | [A builder's leader keeps nothing that its successor needs](builder-failover.md) | Reasoned. |
@@ -141,6 +144,8 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 
 | decision | what decided it |
 | --- | --- |
+| [One standing for each group](one-standing-for-each-group.md) | Over a dozen bugs of commands had that one cause. |
+| [Format 12, and the end of running in format 10](format-12.md) | Reasoned: a third format would have added a third way to each branch. |
 | [One file says how the network should be](changing-a-running-network.md) | With a planned hand-over, a restart's p99 was 1,083 ms, against 1,676. |
 | [That file is in each group's log](configuration-in-the-log.md) | Four wrong answers had come from stale files. |
 | [Limits, prices and refunds](the-shop.md) | One buyer had taken 49,998 of 50,000 seats. |

@@ -300,3 +300,48 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A restarted gateway's first calls showed no marks](a-restarted-gateways-first-calls-showed-no-marks.md)
 - [Rounds through relays missed slot after slot](rounds-through-relays.md)
 - [A cart that had ended kept its seat after an outage](an-ended-cart-kept-its-seat.md)
+
+## In release 0.4.0, and in its fixes
+
+- [A backup hung with its mount](172-a-backup-hung-with-its-mount.md)
+- [Receipts and open blocks read as in doubt](704-receipts-in-doubt.md)
+- [A ledger that missed a change of rounds took no bundles](706-a-missed-revision.md)
+- [A finalized block failed on replay](801-a-limit-that-was-put-back.md)
+- [Backups of two networks shared their numbers](803-backups-of-two-networks.md)
+- [`leave --even-if-down` left payments without tickets](804-leave-split-bundles.md)
+- [A restore split bundles, and said that it split none](805-a-restore-split-bundles.md)
+- [A restored network had no backup until every owner had consented](806-no-backup-before-an-owners-consent.md)
+- [Receipts were pruned before they could be fetched](807-receipts-pruned-before-they-existed.md)
+- [An organizer took free seats, or refunded in another money](811-refunds-without-the-holder.md)
+- [Filters lost and repeated logs](812-filters-lost-logs.md)
+- [A poll made a sound leader report faulty memory](813-a-poll-blamed-the-leaders-memory.md)
+- [Turning rounds off failed a funded checkout, and crashed the builder's leader](814-a-change-of-rounds.md)
+- [Huge singles made a leader panic](815-huge-singles-panicked-a-leader.md)
+- [A transaction failed for funds that a saved one was about to bring](816-funds-that-a-saved-transaction-brings.md)
+- [A simulation saw half a bundle](817-a-simulation-saw-half-a-bundle.md)
+- [A head, an `asOf` or a receipt disagreed with what had been told](818-readers-behind-what-was-told.md)
+- [After a power cut, one host that stayed down stopped every ledger's singles](831-one-host-misses-a-power-cut.md)
+- [With one ledger down, a pause of two hosts stopped all bundles](832-a-down-ledger-and-a-pause.md)
+- [With one host dead, any restart stopped the network](833-a-restart-beside-a-dead-host.md)
+- [Copies kept a thin link full](834-copies-kept-a-thin-link-full.md)
+- [Slow disks silenced every single, and a full one crashed a gateway in a loop](835-slow-or-full-gateway-disks.md)
+- [One outage dated back every later block](841-dated-back-for-good.md)
+- [One early nonce kept a small block crowded](843-one-early-nonce-kept-a-block-crowded.md)
+- [A restored folder was called out of date](851-a-restored-folder-was-out-of-date.md)
+- [Recovery was refused when it was needed](851-recovery-was-refused.md)
+- [Changes could be neither finished nor taken back](852-changes-that-could-not-end.md)
+- [Commands said "Done." with their work undone, or named a false cause](853-done-and-not-done.md)
+- [Subscriptions and waits did not end once a ledger had left](855-waits-for-a-ledger-that-has-left.md)
+- [An index stopped for good](856-an-index-stopped-for-good.md)
+- [An indexer ran the calls of clients that had gone](857-the-indexer-ran-abandoned-calls.md)
+- [The sample HAProxy locked a shop out for good](858-haproxy-locked-a-shop-out.md)
+- [The shipped alarms and the dashboard misled](859-misleading-monitoring.md)
+- [A charter with CRLF, `--trust`, and orders that the CSV left out](860-files-that-commands-misread.md)
+- [Five transactions end somebody else's holdings](872-spam-ends-holdings.md)
+- [The SDK ended a send as overloaded while its ledger was idle](873-the-sdk-gave-up-on-an-idle-ledger.md)
+- [Ten free calls a second keep large transactions off an idle EVM ledger](874-unfunded-calls-keep-large-transactions-out.md)
+- [A ledger's wrong clocks ended its carts early, and a block then failed on replay](875-carts-and-wrong-clocks.md)
+- [After a restore, an index named wrong owners of tokens](876-tokens-after-a-restore.md)
+- [A host that was switched off kept its clock's vote](877-a-dead-hosts-clock-still-votes.md)
+- [The repeat of an order failed as `seat_taken`](a-repeat-that-was-not-called-one.md)
+- [An undecided cart never ended](an-undecided-cart-never-ended.md)

@@ -20,6 +20,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 
 ## Independent checks of the promises
 
+- [Three more independent tests of 0.4.0](independent-tests-of-0.4.0.md), and [of the fixes that followed](independent-tests-of-the-first-fixes.md)
 - [An independent check of the promises](independent-check.md)
 - [An independent check of the fixes](independent-check-of-the-fixes.md)
 - [An independent check of leaving, and of ledgers of other parties](independent-check-of-owners.md)
