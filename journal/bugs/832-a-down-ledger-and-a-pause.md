@@ -18,3 +18,7 @@ A forgotten bundle with no part on that ledger can end otherwise than it was tol
 
 **Left.** All bundles still wait if the silent ledger was in a link that is not known to have ended before the doubt. Expected failure: `bundles_go_on_without_a_ledger_that_has_gone_down_in_a_link_as_the_archives_restarted`.
 While the doubt lasts, a change of the builder's leader costs 1.5 s more, and the failures of bundles that the last leader took read as `unavailable`.
+
+**An independent test of this fix** showed the last thing that is given up, on real processes. With every disk put back but those of one down ledger, a bundle that had landed was sent again, and failed for lack of funds. 0.4.0 waited.
+The fix was kept: that bundle has no part on the down ledger, its effects went back with both its ledgers, and the case takes the faults of known issue 2a, which now names it. The old bug took a pause of 3 s.
+To withhold the failure of every id that could have been alive before the doubt would close it. Honest failures would then wait for up to ten minutes after such a pause. That has not been tried.

@@ -18,3 +18,6 @@ The model check is `a_replica_that_knows_its_own_disk_needs_only_a_majority`, wh
 **Cost.** Each write of a log is followed by one small write to memory. That was not measured. A false `vouch` can now lose what only the old disk and the dead replica had, which is known issue 2c.
 
 **Left.** A reboot beside a dead host needs the command, and [no rule can spare it](../a-doubt-stops-only-what-it-bears-on.md#why-a-reboot-needs-the-operator). Expected failure: `a_reboot_beside_a_dead_host_needs_no_operator`.
+
+**Left, by an independent test of this fix.** If the process after a crash ends before it has written, by a second kill or a disk that is full for a moment, the memento is dropped. The node then waits as after a reboot: 7 of 7 runs.
+A new process could write the memento back as it starts. That was not tried, since it must first be shown that no process tells a peer anything before it has replaced it. No test shows this case, and no random seed uses a memento.
