@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | An override swallowed an owner's leave, and every command said "Done." while the ledger sold on. | A ledger was closed only as a new charter was accepted, and an override returned before that. | `finish` closes any open ledger whose accepted charter asks for it, and the owner waits for that. |
-| A repeated `owner restore --host` moved no host. | It returned early if the owner had consented. | It lays the ledger out again, or refuses once the operator has accepted the replicas. |
+| A repeated `owner restore --host` moved no host. | It returned early if the owner had consented. | It lays the ledger out again, or refuses once the owner has heard that the operator has accepted the replicas. See also 881 and 882. |
 | A ledger that came back during `leave --even-if-down` stayed open, and could not leave the safe way. | Its replicas were neither asked nor told. | They are, and only their word holds nothing up. |
 | An eviction after a restore failed, since "an override undid this change". | `finish` expected one replica of a ledger that had none. | It expects none of a ledger that is leaving. |
 | `status` said that losing any site would stop an owner's ledger. | Its replicas counted as left behind. | Owners' ledgers are left out. |

@@ -95,6 +95,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<ExitCode> {
         .chain(file.owners.keys().filter(|&&it| file.awaits_consent(it)).map(|ledger| {
             format!("{ledger} waits for its owner to consent to the restore: run `superbuilder admin accept` on that charter")
         }))
+        .chain(file.owners.keys().filter_map(|&ledger| file.shortfall_of(ledger)))
         .chain(unretired_keys(&file, &only_announced))
         .chain(file.network.departures.under_way().filter_map(|ledger| {
             let command = match partings.get(&ledger) {
@@ -159,6 +160,7 @@ pub(crate) fn of_owner(owner: &Ownership) -> Result<ExitCode> {
         .chain(broken_links(statuses))
         .chain(different_policies(ledger, statuses))
         .chain(owner.awaited().map(|awaited| format!("It waits for {awaited}")))
+        .chain(owner.shortfall())
         .collect();
     say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -191,6 +191,22 @@ impl NetworkFile {
             && self.network.members(group).is_some_and(<[u16]>::is_empty)
     }
 
+    /// How to mend it, if the charter of `ledger` wants a replica that the one before it has revoked. That happens when the
+    /// owner replaces a charter, and the operator accepts both.
+    pub fn shortfall_of(&self, ledger: Name) -> Option<String> {
+        // An override revokes the others on purpose.
+        let charter =
+            self.owners.get(&ledger).filter(|it| it.recovers_on.is_none() && it.parting.is_none())?;
+        let revoked = charter.replicas.keys().find(|id| !self.nodes.contains_key(id))?;
+        (!self.awaits_consent(ledger) && !self.network.departures.is_closed(ledger)).then(|| {
+            format!(
+                "{ledger} lacks a replica, since an earlier charter has revoked {revoked}: its owner must run \
+                 `superbuilder owner grow --replicas {}`",
+                charter.replicas.len()
+            )
+        })
+    }
+
     /// Names its operator's first authority since any restore, once the network has had an owner.
     pub(crate) fn operator_digest(&self) -> Option<Hash> {
         digest_of_authority(self.operator_authority.as_ref()?).ok()

@@ -7,7 +7,7 @@ use anyhow::{Error, Result, bail, ensure};
 use sb_protocol::{LedgerInfo, Name, NodeId};
 
 use super::{Deployment, Override, Parting};
-use crate::admin::{Admin, Operation, RecoveryStatus};
+use crate::admin::{Admin, NodeStatus, Operation, RecoveryStatus};
 use crate::{Founding, OwnerCharter};
 
 impl Deployment {
@@ -82,9 +82,9 @@ impl Deployment {
         let ledger = charter.founding.ledger;
         self.role(ledger)?;
         charter.check_follows(earlier).map_err(Error::msg)?;
-        let (is_news, awaits_consent) = (charter != earlier, self.file.awaits_consent(ledger));
+        let is_news = charter != earlier;
         ensure!(
-            charter.operator == self.file.operator_digest() || !is_news && !awaits_consent,
+            charter.operator == self.file.operator_digest() || !is_news && !self.file.awaits_consent(ledger),
             "a restore lies between charter {} and this network. The owner of {ledger} consents to one with \
              `superbuilder owner restore`",
             charter.number
@@ -93,6 +93,8 @@ impl Deployment {
             !is_news || !self.file.founding.contains(&ledger),
             "{ledger} is still being added: first run `superbuilder admin finish`"
         );
+        self.give_up_replaced_consent(charter)?;
+        let awaits_consent = self.file.awaits_consent(ledger);
         let chosen = charter
             .recovers_on
             .map(|number| NodeId { group: ledger, number })
@@ -138,6 +140,37 @@ impl Deployment {
             Some(parting) => self.close(ledger, parting),
             None => Ok(()),
         }
+    }
+
+    /// Revokes the ledger's replicas if `charter` is a later consent to the same restore, which alone names none of them.
+    ///
+    /// Its owner signs that only while it has started none. An old copy of its folder would sign it later too, and so
+    /// take the ledger back to the cut. So the archives must confirm that the ledger has never served.
+    fn give_up_replaced_consent(&mut self, charter: &OwnerCharter) -> Result<()> {
+        let ledger = charter.founding.ledger;
+        let earlier = self.file.group(ledger);
+        let is_named = |id: &NodeId| charter.wants(id.number) || charter.dropped.contains(&id.number);
+        if !self.file.restored || earlier.is_empty() || earlier.iter().any(is_named) {
+            return Ok(());
+        }
+        let answers_of = |group: Name| self.answers.iter().filter(move |it| it.id.group == group);
+        let has_log = |it: &NodeStatus| {
+            it.role.archive.as_ref().and_then(|it| it.groups.get(&ledger)).is_some_and(|it| it.end.is_some())
+        };
+        let archives = self.file.archives.serving(ledger);
+        ensure!(
+            answers_of(ledger).next().is_none()
+                && !archives.is_some_and(|set| answers_of(set.name).any(has_log)),
+            "charter {} would take {ledger} back to the cut again, but its restored replicas have started: its owner must \
+             use its newest folder",
+            charter.number
+        );
+        ensure!(
+            archives.is_some_and(|set| answers_of(set.name).count() == set.members.len()),
+            "only its archives can tell that the restored replicas of {ledger} have never run: start them all"
+        );
+        earlier.into_iter().for_each(|id| self.retire(id));
+        Ok(())
     }
 
     /// A number that has been in the file never comes back.

@@ -146,8 +146,12 @@ impl Parties {
             assert!(Instant::now() < deadline, "{status}{owners}{refusal}");
             let has_no_disk = !(0..4).any(|host| self.owner.path(&format!("machine-{host}")).exists());
             let is_recovering = self.owner.charter().recovers_on.is_some() && owners.contains("It waits for");
-            let of_owner =
-                if has_no_disk || is_recovering { "override --on a0 --accept-data-loss" } else { "finish" };
+            let of_owner = if has_no_disk || is_recovering {
+                "override --on a0 --accept-data-loss"
+            } else {
+                let advised = owners.split_once("must run `superbuilder owner ");
+                advised.and_then(|(_, rest)| rest.split('`').next()).unwrap_or("finish")
+            };
             if has_no_disk && !is_recovering {
                 self.owner.sign("override --on a0").await;
                 continue;

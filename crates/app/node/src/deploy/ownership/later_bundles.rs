@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::BundleId;
 
 use super::Ownership;
@@ -52,7 +52,10 @@ impl Ownership {
         let (bundles, is_complete) = loop {
             match admin.applied_since(newest.id, time_ms, builders.clone()).await {
                 Err(AdminError::Refused(..)) if tries < MAX_TRIES => tokio::time::sleep(POLL).await,
-                listed => break listed?,
+                listed => {
+                    break listed
+                        .context("a replica lists them only if it runs a later release than 0.4.0")?;
+                }
             }
             tries += 1;
         };

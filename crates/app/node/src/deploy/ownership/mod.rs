@@ -228,6 +228,7 @@ impl Ownership {
             for old in folder.nodes().into_iter().flatten().filter(|id| !is_kept(id)) {
                 folder.discard_keys(old)?;
             }
+            self.discard_replaced_consents(&folder)?;
             let earlier = NetworkFile::load(&folder.network_file()).ok();
             let earlier = earlier.filter(|it| it.operator_authority == self.file.operator_authority);
             if earlier.as_ref().is_none_or(|it| it.network.revision < self.file.network.revision) {
@@ -282,10 +283,18 @@ impl Ownership {
     }
 
     /// Signs `charter` with the root key, and makes it the newest.
-    fn sign(&mut self, mut charter: OwnerCharter) -> Result<()> {
+    fn sign(&mut self, charter: OwnerCharter) -> Result<()> {
+        self.adopt(self.signed(charter)?)
+    }
+
+    fn signed(&self, mut charter: OwnerCharter) -> Result<OwnerCharter> {
         let path = self.folder.path().join(ROOT_KEY);
         charter.sign(&GroupSecrets::read(&path).context("a change needs the owner's root key")?.first());
         charter.check(&self.file).in_file(&path)?;
+        Ok(charter)
+    }
+
+    fn adopt(&mut self, charter: OwnerCharter) -> Result<()> {
         files::write_toml(&self.charter_file(), &charter)?;
         self.charter = charter;
         Ok(())
@@ -299,7 +308,15 @@ impl Ownership {
             self.check_can_hear()?;
             Ok(self.awaited())
         });
-        finished.await.context("the charter is signed, and `superbuilder owner finish` carries on with it")
+        finished
+            .await
+            .context("the charter is signed, and `superbuilder owner finish` carries on with it")?;
+        self.shortfall().map_or(Ok(()), |shortfall| bail!(shortfall))
+    }
+
+    /// How to mend it, if the newest charter is accepted and wants a replica that is revoked.
+    pub fn shortfall(&self) -> Option<String> {
+        self.file.shortfall_of(self.ledger()).filter(|_| self.is_accepted())
     }
 
     /// Refuses to wait for a network file that nobody could bring.

@@ -11,7 +11,7 @@ use super::Ownership;
 use crate::admin::Admin;
 use crate::deploy::recovery::{Overseer, is_led};
 use crate::deploy::{LostSingles, Override, description, persist};
-use crate::{FileDisk, NetworkFile, OperatorFolder, OwnerCharter, Revision};
+use crate::{FileDisk, HostFolder, NetworkFile, OperatorFolder, OwnerCharter, Revision};
 
 impl Ownership {
     /// Signs that the replica on `host` is to recover the ledger, unless the charter says so. If the host has none, it gets a
@@ -68,7 +68,8 @@ impl Ownership {
     }
 
     /// Gives the ledger new replicas in the `restored` network, has `lay_out` fill their disks, and signs that. Some hosts may
-    /// have new `addresses`. If it has consented to that restore before, and no host moves, it does nothing more.
+    /// have new `addresses`. If it has consented to that restore before, no host moves and the data is there, it does nothing
+    /// more. The data of an earlier consent stays, since the operator may have accepted that one.
     pub fn consent_to_restore(
         &mut self,
         restored: NetworkFile,
@@ -79,18 +80,22 @@ impl Ownership {
         if restored.operator_digest() == self.charter.operator {
             let is_there =
                 |(&name, address): (&Name, &String)| self.host(name).is_ok_and(|it| it.address == *address);
-            if addresses.iter().all(is_there) {
+            let is_laid_out = |&id: &NodeId| {
+                self.host_of(id).is_some_and(|host| self.host_folder(host).laid_out_data(id).exists())
+            };
+            // Until then it has given no replica its keys, so none can have run.
+            let has_heard_back = self.file.operator_digest() == self.charter.operator
+                && !self.file.awaits_consent(self.ledger());
+            if addresses.iter().all(is_there)
+                && (has_heard_back || self.charter.replicas.keys().all(is_laid_out))
+            {
                 return self.learn(restored);
             }
             ensure!(
-                self.file.operator_digest() != self.charter.operator
-                    || self.file.awaits_consent(self.ledger()),
+                !has_heard_back,
                 "the operator has accepted the restored replicas, so no host can move any more: start them, and then \
                  run `superbuilder owner replace-replica`"
             );
-            for (id, host) in self.charter.replicas.keys().filter_map(|&id| Some((id, self.host_of(id)?))) {
-                self.host_folder(host).discard_laid_out_data(id)?;
-            }
         }
         let places =
             Vec::from_iter(self.charter.replicas.keys().map(|&id| self.host_of(id).map(|host| host.name)));
@@ -116,10 +121,18 @@ impl Ownership {
             disks.insert(id, Arc::new(FileDisk::open(&folder.laid_out_data(id))?));
             network.members_mut(id.group).expect("it awaits its replicas").push(id.number);
         }
+        let next = self.signed(next)?;
         lay_out(&network, &disks)?;
         self.save_estate()?;
-        self.sign(next)?;
+        self.adopt(next)?;
         Ok(self.file.save(&self.folder.network_file())?)
+    }
+
+    /// Once the newest charter is accepted, removes what was laid out for replicas that the network can never have again.
+    pub(super) fn discard_replaced_consents(&self, folder: &HostFolder) -> Result<()> {
+        let ids = (0..self.charter.next_number).map(|number| NodeId { group: self.ledger(), number });
+        let mut gone = ids.filter(|id| self.is_accepted() && !self.file.nodes.contains_key(id));
+        Ok(gone.try_for_each(|id| folder.discard_laid_out_data(id))?)
     }
 }
 
