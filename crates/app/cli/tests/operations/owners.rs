@@ -162,6 +162,11 @@ impl Owner {
                 let mut ship = std::process::Command::new("cp");
                 ship.args(["-an", &format!("hosts/a{host}/."), &format!("machine-{host}")]);
                 ship.current_dir(self.path("")).status().unwrap();
+                // A host whose only replica is revoked has heard of no later one, and the manual's copy replaces its file.
+                let files = ["hosts/a", "machine-"].map(|it| self.path(&format!("{it}{host}/network.toml")));
+                if !NetworkFile::load(&files[1]).unwrap().nodes.contains_key(&id) {
+                    send(&files[0], &files[1]);
+                }
                 if !self.running.contains_key(&host) {
                     self.boot(host);
                 }
