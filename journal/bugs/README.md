@@ -345,3 +345,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A host that was switched off kept its clock's vote](877-a-dead-hosts-clock-still-votes.md)
 - [The repeat of an order failed as `seat_taken`](a-repeat-that-was-not-called-one.md)
 - [An undecided cart never ended](an-undecided-cart-never-ended.md)
+- [A refused `owner restore --host` deleted the restored data](881-a-refused-consent-deleted-the-restored-data.md)
+- [A second consent, after an `accept` that the owner had not heard of, stranded the ledger](882-a-second-consent-stranded-the-ledger.md)
+- [A take-back that crossed an `accept` left two replicas, and all was said to be well](883-a-late-take-back-left-two-replicas.md)
+- [A backup before an owner's restored replicas start is called old](884-a-backup-before-restored-replicas-start-is-called-old.md)

@@ -4,7 +4,7 @@ Three tests read the changes, and tried them on real processes for about 20 minu
 
 | fixes | what held | found |
 | --- | --- | --- |
-| Backups, restores, leaving, owners and the index | Evictions, also killed. Second restores, ledgers that come back, concurrent backups, and an index through the upgrade and back. | Three bugs in owners' commands, 881 to 883. |
+| Backups, restores, leaving, owners and the index | Evictions, also killed. Second restores, ledgers that come back, concurrent backups, and an index through the upgrade and back. | Four bugs in owners' commands and backups, 881 to 884. |
 | 801, 811 to 816 and 818 | Four runs under faults: in format 12, with both releases, and through the switch. | [Later lenders kept a borrower waiting](../bugs/816-funds-that-a-saved-transaction-brings.md), and [three cases of filters](../bugs/812-filters-lost-logs.md). |
 | 831 to 833 and 835 | 6,607 transactions under random faults, disks that were put back beside a witness, restores and overrides. | [A forgotten bundle can fail](../bugs/832-a-down-ledger-and-a-pause.md), and [two crashes in a row need the operator](../bugs/833-a-restart-beside-a-dead-host.md). |
 
@@ -25,3 +25,4 @@ They also read each change to an existing test. No test of a loss, a split or a 
 | The simulator's `awaits_an_ill_ledger` | It still excuses waits that the fix of 832 may have ended. | open |
 
 After those readings, `a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_many` took the place of a test that demanded bug 816. It was changed by someone who had not written that fix.
+The test of pairs of commands now follows the advice of 883, and ships a newer network file with a new replica. That change has had no second reader.
