@@ -23,6 +23,8 @@ The messages are those of 0.4.0, so the fix holds in format 11.
 
 `a_group_that_was_down_while_rounds_were_turned_off_or_on_learns_it_from_its_archives`, for a ledger and for a builder group.
 
+This fix hid the deliberate bug `release-by-own-file`, whose leader now fetched the file that it lacked. That bug therefore leaves the fetch out too. Its story is unchanged.
+
 ## What is left
 
 The revision enters the group's log, and not the host's file, so `status` asks for `admin finish` until that has run. A gateway that missed a revision, and a replica that missed a secret, still need that command.

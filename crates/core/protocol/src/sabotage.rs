@@ -49,7 +49,7 @@ pub enum Bug {
     DecideByOwnFile,
     /// The same, and a dead replica of a group without a majority moves to a new machine under its old number.
     MoveReplica,
-    /// As [`Bug::DecideByOwnFile`], and a builder keeps no link for a ledger that its file lacks.
+    /// As [`Bug::DecideByOwnFile`], and a builder keeps no link for a ledger that its file lacks, nor fetches a newer file.
     ReleaseByOwnFile,
     /// A gateway says that an id whose home it does not know was never saved.
     UnknownWithoutHome,

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use sb_host::Host;
+use sb_protocol::sabotage::Bug;
 use sb_protocol::wire;
 
 use super::Server;
@@ -77,6 +78,7 @@ impl<L: Leader> Server<L> {
     /// A sealed revision that its archives have and that the operator has not brought, for [`Self::configure`].
     pub fn take_missed_revision(&mut self, host: &dyn Host) -> Option<Configuration> {
         let (file, _) = self.revision_check.fetched.take_if(|(_, from_ms)| *from_ms <= host.uptime_ms())?;
-        (file.network.revision > self.newest.network.revision).then_some(file)
+        (file.network.revision > self.newest.network.revision && !Bug::ReleaseByOwnFile.is_planted())
+            .then_some(file)
     }
 }
