@@ -24,3 +24,5 @@ A reading listed these. No way into any of them is known, so they have no test.
 - A request for a receipt whose status and block disagree now gets an error, and the node logs it.
 - The open places of a link of rounds, and the room that void ones give back, are now counted from the places themselves. No place can be subtracted twice.
 - **A settled debit that is not covered still stops the ledger.** By then the bundle is committed on other ledgers, so it cannot be refused, and to go on would make money from nothing. `every_fate/early.rs` now searches for a way there.
+
+The deliberate bug `pack-afresh-after-restart` had been caught by the panic on a receipt whose block lacks its bundle. That is now an error, so the bug must show as replicas that disagree.

@@ -349,3 +349,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A second consent, after an `accept` that the owner had not heard of, stranded the ledger](882-a-second-consent-stranded-the-ledger.md)
 - [A take-back that crossed an `accept` left two replicas, and all was said to be well](883-a-late-take-back-left-two-replicas.md)
 - [A backup before an owner's restored replicas start is called old](884-a-backup-before-restored-replicas-start-is-called-old.md)
+- [Repeats for a group that waits got a single refused](repeats-used-up-the-suspects-allowance.md)

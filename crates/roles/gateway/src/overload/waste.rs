@@ -93,6 +93,13 @@ impl Waste {
             || spend(&mut self.allowance)
     }
 
+    /// A leader has turned a bundle away unchecked, as its group waits. Repeats of it must leave the allowance to other groups.
+    pub(crate) fn give_back(&mut self, origin: Origin, weight: usize) {
+        if self.is_suspect(origin) {
+            self.allowance = (self.allowance + weight).min(SUSPECTS_PER_S);
+        }
+    }
+
     fn is_suspect(&self, origin: Origin) -> bool {
         self.connections.get(&origin.connection).is_some_and(|it| it.record.is_suspect())
             || self.addresses.get(&origin.address).is_some_and(Record::is_suspect)

@@ -1,6 +1,6 @@
 use sb_client::ApiError;
 use sb_gateway::Origin;
-use sb_group::Response;
+use sb_group::{Response, Trouble};
 use sb_protocol::{Address, BundleId, Failure, Reason, Refusal, SignedBundle, Status, Step, action::kind};
 
 use crate::stage::*;
@@ -131,6 +131,24 @@ fn a_new_connection_does_not_clear_an_addresss_record() {
     stage.pass_batch_gap();
     admitted += stage.all_asked(MONEY).iter().flat_map(Asked::bundles).count();
     assert!((1000..6_500).contains(&admitted), "{admitted} of 50,000");
+}
+
+#[test]
+fn repeats_for_a_group_that_waits_do_not_use_up_the_allowance_of_suspects() {
+    let mut stage = Stage::new();
+    stage.send((0..200).map(payment), None);
+    stage.pass_batch_gap();
+    stage.all_asked(MONEY).iter().for_each(|asked| stage.judge(asked, &Err(Refusal::BadSignature)));
+    let mut admitted = 0;
+    for _ in 0..100 {
+        stage.send((200..400).map(payment), None);
+        stage.pass_batch_gap();
+        for asked in stage.all_asked(MONEY) {
+            admitted += asked.bundles().len();
+            stage.respond(&asked, Response::Trouble(Trouble::Waiting));
+        }
+    }
+    assert_eq!(admitted, 20_000);
 }
 
 #[test]
