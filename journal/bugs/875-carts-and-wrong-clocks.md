@@ -8,11 +8,7 @@ When the clocks were corrected, the last such sales went into a block with the t
 **Cause.** The end of a cart cannot be undone once its seat is sold, yet it went by the slot alone. An expiry also heeds the witnesses.
 And an early single saw the carts by the slot of the open block, while the chain replays it by the slot of the next. That was assumed to be later.
 
-**Fix.** From format 12:
-
-- A cart ends by the earlier of the slot's start and the latest time that the witnesses allow. That is never after the slot, so the block replays.
-- A single that a cart turns away waits, if the cart has ended by the slot or by the witnesses. That also covers a ledger whose clocks are behind. A seat that is sold still fails it at once.
-- No single that writes over a lapsed cart runs early. Only a write can rest on a lapse, and the cell of each write is looked up already.
+**Fix, of the false block alone.** From format 12, no single that writes over a lapsed cart runs early. Only a write can rest on a lapse, and the cell of each write is looked up already.
 
 In format 11 the leader lets no single run early while witnesses deny its time.
 
@@ -23,10 +19,13 @@ In format 11 the leader lets no single run early while witnesses deny its time.
 - Every `seat_taken` could wait during a dispute, as in a block that is dated back. A dispute can last for hours, and the losers of a busy sale would fill the ledger's queue.
 
 **Cost.** A single that takes a lapsed cart's seat has its outcome at the cut, up to a slot later. Until that cut, later singles that use the same keys wait behind it. This was not measured.
-A ledger doubts the gap of an outage for a day. In that time, gateways whose clocks are behind make its carts end late.
 
-**Left open.** Format 11 must end carts as 0.4.0 does (875a). A builder judges a bundle by the seats that the ledger shows, and cannot tell that a cart is disputed (875b).
-That case is new with this fix. To see it, set the gateways' clocks back by 12 s, stop a ticketing ledger for 15 s, and buy a cart's seat in a bundle just after its true end.
-Letting the builder groups outvote the gateways would avoid it, but then a ledger and a builder group that are ahead together would sell carts early. A failed bundle can be signed again, and a sale cannot be undone.
+**The attempt that failed.** [This patch](875-carts-by-the-witnesses.patch) ends a cart by the earlier of its slot's start and the latest time that the witnesses allow. A single that a disputed cart turns away then waits.
+It passed the find's own case. But a ledger doubts the gap of an outage for a day, and in that time gateways whose clocks are behind made its carts end late.
+Seed 911400011, with `--wrong-clocks --wrong-for-s 170 --liar nobody`, showed both results on a healthy ledger: a bundle failed as `seat_taken` for a free seat, and a single took over 2 s.
+So others' wrong clocks would have harmed a ledger whose own are right, and that part was taken out.
+Letting the builder groups outvote the gateways would avoid it, but then a ledger and a builder group that are ahead together would sell carts early.
 
-**Tests.** The stories in `rounds/carts.rs`. They have an expected failure for each open case.
+**Left open.** A ledger whose own clocks are mostly wrong ends its carts early (875a) or late (875b).
+
+**Tests.** The stories in `rounds/carts.rs`. They have an expected failure for each open case, and one test that the attempt failed.

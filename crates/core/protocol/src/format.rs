@@ -78,8 +78,8 @@ pub mod since {
     pub const STARTING_REPORTS: u16 = 12;
     /// A group that saves nothing for want of its archives or witnesses says that, and not that it is overloaded.
     pub const WAITING_SAID: u16 = 12;
-    /// A cart does not end while witnesses deny that it has, and no single takes a lapsed one early.
-    pub const WITNESSED_CARTS: u16 = 12;
+    /// No single takes a lapsed cart early.
+    pub const NO_EARLY_LAPSES: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -67,11 +67,6 @@ impl Seat {
         Self::with_standing(key, value).is_some_and(|seat| seat.standing == Standing::Lapsed)
     }
 
-    /// Whether the `value` that a ledger shows of any cell is a cart in force that ends by `time_s`.
-    pub fn ends_by(key: &Key, value: &[u8], time_s: u32) -> bool {
-        Self::lapse(key, value, time_s).is_some()
-    }
-
     /// `None` for another kind of cell, and for a seat that is sold at no recorded price.
     #[inline]
     fn with_standing(key: &Key, value: &[u8]) -> Option<Self> {

@@ -237,11 +237,6 @@ impl<'a> Change<'a> {
         self.bounds.earliest_ms = heard.earliest_ms.max(before.earliest_ms);
     }
 
-    /// The earliest and the latest that the true time can be, by what was heard.
-    pub fn heard_span_ms(&self) -> (u64, u64) {
-        (self.bounds.earliest_ms, self.bounds.latest_ms.unwrap_or(u64::MAX))
-    }
-
     /// Whether `id` may no longer land at `time_ms`, by that or by what was heard.
     pub fn is_too_late(&self, id: &BundleId, time_ms: u64) -> bool {
         id.is_expired_at(time_ms.max(self.bounds.earliest_ms))

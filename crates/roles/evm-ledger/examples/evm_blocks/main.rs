@@ -101,7 +101,6 @@ fn run_block(
         height,
         start_ms: 1000 * height,
         max_leap_ms: u64::MAX,
-        latest_ms: u64::MAX,
         max_landed: usize::MAX,
         may_defer: false,
         is_of_format_8: false,

@@ -125,7 +125,6 @@ impl Ledger {
             height: self.height + 1,
             start_ms: self.start_ms,
             max_leap_ms: self.max_leap_ms,
-            latest_ms: u64::MAX,
             max_landed,
             may_defer: false,
             is_of_format_8: false,

@@ -43,7 +43,6 @@ fn a_block_waits_for_a_round_only_if_a_single_depends_on_it() {
             height: 2,
             start_ms: ledger.start_ms,
             max_leap_ms: u64::MAX,
-            latest_ms: u64::MAX,
             max_landed: 9,
             may_defer: true,
             is_of_format_8: false,

@@ -326,7 +326,6 @@ impl World {
                 height: 1,
                 start_ms: 1000,
                 max_leap_ms: 0,
-                latest_ms: u64::MAX,
                 max_landed: 0,
                 may_defer: false,
                 is_of_format_8: false,

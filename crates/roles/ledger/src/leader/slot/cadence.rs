@@ -128,7 +128,7 @@ impl Cadence {
         let in_time_from_ms = (cx.start_ms(slot + 1) + slack_ms).saturating_sub(SINGLE_WITHIN_MS);
         let max_singles = cx.settings.policy.block_size().singles;
         // In format 11 an early single can take a cart that is in force again in its block, once the time has gone back.
-        let allows_early = allows_early && (cx.format() >= since::WITNESSED_CARTS || !cx.is_time_denied());
+        let allows_early = allows_early && (cx.format() >= since::NO_EARLY_LAPSES || !cx.is_time_denied());
         let runs_early = cx.round_ms() > 0
             && cx.core().engine().has_early_singles()
             && cx.settings.policy.runs_singles_early()

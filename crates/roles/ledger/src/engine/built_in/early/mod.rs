@@ -93,7 +93,7 @@ impl RulesEngine {
                 let cell = self.state.cell(key);
                 // The next block has no slot yet, and after a step back of the time the cart is in force in it.
                 let takes_a_cart =
-                    self.format >= since::WITNESSED_CARTS && Seat::has_lapsed(key, &cell.value);
+                    self.format >= since::NO_EARLY_LAPSES && Seat::has_lapsed(key, &cell.value);
                 *key == Authority::cap() || cell.open_read || cell.open_write.is_some() || takes_a_cart
             }
         }
