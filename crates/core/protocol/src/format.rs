@@ -80,6 +80,8 @@ pub mod since {
     pub const WAITING_SAID: u16 = 12;
     /// No single takes a lapsed cart early.
     pub const NO_EARLY_LAPSES: u16 = 12;
+    /// Several rounds of a builder group may be open, and a link of rounds may open before the last has ended.
+    pub const OVERLAPPING_ROUNDS: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

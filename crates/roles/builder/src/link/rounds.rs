@@ -25,7 +25,7 @@ pub struct UnendedLink {
     void: BTreeMap<BundleId, SmallVec<[Name; 4]>>,
     /// How many rounds it has opened.
     rounds: u64,
-    /// The last decided round, and those before it whose decisions some ledger may lack.
+    /// The round that was decided last, and the other decided ones whose decisions some ledger may lack, in rising order.
     decided: Vec<Arc<Link>>,
     /// By each ledger's last vote, the first round whose decision it may lack.
     oldest_open: BTreeMap<Name, u64>,
@@ -112,13 +112,17 @@ impl UnendedLink {
         }
         let mut decided = std::mem::take(&mut self.decided);
         decided.retain(|round| round.ledgers().any(|(ledger, _)| self.may_lack(ledger, round)));
-        decided.push(Arc::new(round));
+        decided.insert(decided.partition_point(|it| it.number < round.number), Arc::new(round));
         self.decided = decided;
     }
 
     /// The whole link, with a signed certificate for each ledger that it was offered to. Such a certificate has each id
     /// once, so an id that was void in one round and committed in a later one is listed only as committed.
     pub(crate) fn end(mut self, network: Name, key: &GroupKey) -> Link {
+        // The later round may have been added first, if the earlier stayed open for another bundle.
+        for Linked { id, .. } in &self.whole.bundles {
+            self.void.remove(id);
+        }
         for (id, ledgers) in
             std::mem::take(&mut self.void).into_iter().filter(|_| !Bug::EndOmitsVoids.is_planted())
         {

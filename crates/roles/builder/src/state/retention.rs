@@ -100,8 +100,8 @@ impl BuilderState {
         let Kept(runs) = kept.get_mut(&ledger).expect("it has runs");
         let settled = runs.extract_if(.., |&first, run| run.is_settled(first, self.setup.group, shown));
         let (newest, _) = settled.last().expect("it is news");
-        // The ledger may never reach the heights of earlier links, if it has lied. But they were
-        // decided before that one was opened, so its next list has all of them that it has voted for and not settled.
+        // The ledger may never reach the heights of earlier links, if it has lied. But their last rounds
+        // were logged before that one was opened, so its next list has all of them that it has voted for and not settled.
         for (_, run) in runs.range_mut(..newest) {
             run.height = run.height.min(shown.height.saturating_add(1));
         }
@@ -173,8 +173,8 @@ impl BuilderState {
 
     /// No link with a lower number is needed, unless it is set aside.
     pub(super) fn first_needed_record(&self) -> u64 {
-        let Head { kept, aside, open, last, .. } = &self.head;
+        let Head { kept, aside, last, .. } = &self.head;
         let kept = kept.values().filter_map(|it| Some(it.in_record_log(aside).next()?.0));
-        kept.chain(open.keys().copied()).chain(self.unfinished_number()).fold(last.0 + 1, u64::min)
+        kept.chain(self.unfinished_number()).fold(last.0 + 1, u64::min)
     }
 }

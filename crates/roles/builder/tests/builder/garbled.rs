@@ -167,7 +167,7 @@ fn a_group_calls_no_link_lost_that_only_its_leader_takes_for_pruned() {
     let at = replica.link().at(A).unwrap();
     for link in [at, LinkAt { number: 2, ..at }] {
         let event = replica.log(BuilderCommand::Certify { ledger: A, link });
-        assert_eq!(event, BuilderEvent::Certified { ledger: A, certificate: None });
+        assert_eq!(event, BuilderEvent::Certified { number: link.number, ledger: A, certificate: None });
     }
 }
 
@@ -368,7 +368,10 @@ fn a_link_of_rounds_keeps_its_slot_and_its_blocks_and_ends_only_between_rounds()
         replica.machine.core.is_linked(&replica.id)
     };
     assert!(links(&mut replica, BuilderCommand::Round(opening(7, 1))));
-    assert_eq!(replica.log(BuilderCommand::End { number: 1 }), BuilderEvent::Ended { ledgers: Vec::new() });
+    assert_eq!(
+        replica.log(BuilderCommand::End { number: 1 }),
+        BuilderEvent::Ended { number: 1, ledgers: Vec::new() }
+    );
     assert!(!links(&mut replica, BuilderCommand::Close { number: round_number(1, 0) }));
 
     assert!(!links(&mut replica, BuilderCommand::Round(opening(7, 2))), "another block");
