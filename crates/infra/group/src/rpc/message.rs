@@ -136,7 +136,8 @@ pub enum Request {
     Cancel(Cancellation),
 
     /// Anyone to a ledger: these keys, now. If `patient`, first wait briefly for every one of them to
-    /// be certain; the answer may still hold some that are not.
+    /// be certain; the answer may still hold some that are not. From format 12, a gateway's waits only for the rounds that
+    /// are open when it comes, and shows that moment with those of their parts that land.
     Look { keys: Vec<Key>, patient: bool },
     /// Gateway to a ledger: whether its chain holds this bundle's part.
     Part(BundleId),
@@ -200,7 +201,8 @@ pub enum Request {
     /// on `base`. The last so many of its `parts` are `chained`: they may spend what earlier parts of the round credit.
     ///
     /// It is safe to repeat until a later round is offered. The round's decision is a `Settle`, and its keys are asked for
-    /// by `Read` or `Check`. A ledger answers those under all holds, once it has applied the decisions that came before.
+    /// by `Read` or `Check`. A ledger answers those under all holds. It first applies the decisions that came before, though
+    /// from format 12 only for a `Check`.
     Round { number: u64, base: Base, parts: Vec<BundleId>, chained: u32 },
     /// From format 11, builder to a ledger: the `certificate` that ends a link of rounds. Before it, the ledger settles
     /// the decisions on those `rounds`, which it may lack. An open place that is void needs none.

@@ -7,7 +7,7 @@ use sb_host::Point;
 use sb_protocol::{Certificate, Hash, LinkAt, NodeId};
 use sb_replica::ProposalId;
 
-use super::Context;
+use super::{Context, slot::Voters};
 use crate::BadCertificate;
 
 /// The most calls that wait for the log. An honest builder group has a few.
@@ -38,21 +38,23 @@ pub(super) struct Settling {
 }
 
 impl Settling {
-    /// Whether a round's decision has come, and is not yet applied.
-    pub(super) fn has_decision(&self) -> bool {
-        self.proposed.iter().any(|it| it.link.is_round())
+    /// The entries of the decisions on rounds that are not yet applied, oldest first.
+    pub(super) fn decisions(&self) -> impl Iterator<Item = ProposalId> {
+        let mut entries =
+            Vec::from_iter(self.proposed.iter().filter(|it| it.link.is_round()).map(|it| it.entry));
+        entries.sort_unstable();
+        entries.into_iter()
     }
 
-    /// The ledger `is_voting` while a round is on its way through the log.
-    pub(super) fn take(&mut self, cx: &mut Context, mut order: ToSettle, is_voting: bool) {
+    /// A certificate waits for its own rounds among the `voters`, or it would hear that nothing is open just before their
+    /// places are. An end also waits for the decisions on its rounds, since it must list what has landed.
+    pub(super) fn take(&mut self, cx: &mut Context, mut order: ToSettle, voters: &Voters) {
         let (call, link) = (order.call, order.certificate.link);
-        if !is_voting {
-            for round in mem::take(&mut order.rounds) {
-                self.settle(cx, call.from, None, round);
-            }
+        for round in order.rounds.extract_if(.., |round| !voters.has(round.link)) {
+            self.settle(cx, call.from, None, round);
         }
-        // Otherwise it would hear that nothing is open, just before the round's places are.
-        let must_wait = is_voting || self.has_decision() && cx.core().has_rounds_of(link);
+        let is_of_end = |it: &Proposed| it.link.is_round() && it.link.whole() == link;
+        let must_wait = voters.has(link) || !order.rounds.is_empty() || self.proposed.iter().any(is_of_end);
         if !must_wait {
             self.settle(cx, call.from, Some(call), order.certificate);
         } else if self.waiting.len() < MAX_WAITING {
@@ -63,8 +65,8 @@ impl Settling {
     }
 
     /// Takes those again that have waited for the log.
-    pub(super) fn retry(&mut self, cx: &mut Context, is_voting: bool) {
-        mem::take(&mut self.waiting).into_iter().for_each(|order| self.take(cx, order, is_voting));
+    pub(super) fn retry(&mut self, cx: &mut Context, voters: &Voters) {
+        mem::take(&mut self.waiting).into_iter().for_each(|order| self.take(cx, order, voters));
     }
 
     pub(super) fn answer(&mut self, cx: &mut Context, entry: Option<ProposalId>, response: &Response) {

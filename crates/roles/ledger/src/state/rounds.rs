@@ -24,7 +24,7 @@ pub(super) struct Rounds {
     pub(super) are_on: bool,
     pub(super) open_own: Option<OpenOwn>,
     pub(super) early: EarlySingles,
-    /// It outlasts the seal. No earlier one is needed, since the offer of a round shows that those before it are decided.
+    /// It outlasts the seal. If an earlier one has been lost on its way, the builder voids that round's bundles.
     last_vote: Option<CastOnRound>,
     /// By height, from a block's first place until it is finalized.
     pub(super) links: BTreeMap<u64, LinkOfRounds>,
@@ -186,6 +186,15 @@ impl LedgerState {
             link.given_back += weight;
             block.give_back((link.summary.open + link.summary.committed) as usize, weight);
         }
+    }
+
+    /// The place with this `number` in a `round`, until its block is finalized.
+    pub(crate) fn place_in_round(&self, round: LinkAt, number: u32) -> Option<Place> {
+        if let Some(section) = self.section(round) {
+            return section.parts.get(number as usize).map(|part| (part.bundle.id, part.decision));
+        }
+        let link = self.rounds.links.get(&round.height)?;
+        link.settled[link.kept.iter().rposition(|kept| kept.round == round)?].get(number as usize).copied()
     }
 
     /// The rounds of the block at `height`, from the first that has open places on.

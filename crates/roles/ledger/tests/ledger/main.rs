@@ -21,6 +21,7 @@ mod losses;
 mod net;
 mod node;
 mod open_blocks;
+mod overlap;
 mod oversized;
 mod policy;
 mod pruning;

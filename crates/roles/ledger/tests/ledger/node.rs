@@ -26,6 +26,8 @@ struct Machine {
     jobs: VecDeque<Job>,
     /// Reads from disk that are held up, if they are.
     held_reads: Option<Vec<Job>>,
+    /// The same for writes of the log.
+    held_writes: Option<VecDeque<Job>>,
     /// If one core checks all signatures: the jobs that wait for it, and when it is next free.
     checks: Option<(Turns, u64)>,
     /// How many jobs of singles' checks it has been given.
@@ -75,6 +77,9 @@ impl Machine {
                 Some((_, waiting)) => waiting.push_back(job),
                 None => turns.push_back((lane, [job].into())),
             };
+        }
+        if let Some(held) = self.held_writes.as_mut().filter(|_| lane == Lane::Log) {
+            return held.push_back(job);
         }
         match self.held_reads.as_mut().filter(|_| lane == Lane::Read) {
             Some(held) => held.push(job),
@@ -200,6 +205,16 @@ impl Node {
 
     pub(crate) fn release_reads(&mut self) {
         self.machine.jobs.extend(self.machine.held_reads.take().into_iter().flatten());
+    }
+
+    /// From now on, a write of the log ends only by [`Self::finish_write`].
+    pub(crate) fn hold_writes(&mut self) {
+        self.machine.held_writes = Some(VecDeque::new());
+    }
+
+    pub(crate) fn finish_write(&mut self) {
+        self.machine.jobs.extend(self.machine.held_writes.as_mut().and_then(VecDeque::pop_front));
+        self.run_at(self.host.now_ms);
     }
 
     pub(crate) fn notices_stamped(&self) -> u64 {

@@ -29,7 +29,7 @@ pub(crate) fn start() -> Net {
     start_in(Format::newest().number)
 }
 
-fn start_in(format: u16) -> Net {
+pub(crate) fn start_in(format: u16) -> Net {
     start_on(format, network())
 }
 
@@ -37,7 +37,7 @@ pub(crate) fn start_with_slots_of(slot_ms: u64) -> Net {
     start_on(Format::newest().number, Network { slot_ms, ..network() })
 }
 
-fn start_on(format: u16, mut network: Network) -> Net {
+pub(crate) fn start_on(format: u16, mut network: Network) -> Net {
     network.builders.truncate(1);
     let mut net = Net::start_in(format, network, &Rulebook::standard());
     net.set_round_ms_in(format, 40);
@@ -52,7 +52,7 @@ fn start_without_early_singles() -> Net {
     net
 }
 
-fn offer_of(base: Base, index: u64, parts: &[BundleId]) -> Request {
+pub(crate) fn offer_of(base: Base, index: u64, parts: &[BundleId]) -> Request {
     Request::Round { number: round_number(number_on(base), index), base, parts: parts.to_vec(), chained: 0 }
 }
 

@@ -64,11 +64,12 @@ struct Voter {
 }
 
 #[derive(Default)]
-pub(super) struct Voters(Vec<Voter>);
+pub(in crate::leader) struct Voters(Vec<Voter>);
 
 impl Voters {
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Whether this round, or any round of this link, is on its way through the log.
+    pub(in crate::leader) fn has(&self, link: LinkAt) -> bool {
+        self.0.iter().any(|it| it.round == link || it.round.whole() == link)
     }
 
     /// Takes an `offer` on `base`, while this `block` is open.
