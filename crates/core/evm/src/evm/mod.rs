@@ -136,6 +136,12 @@ impl Evm {
         evm
     }
 
+    /// A copy for reads, in which only these of the open parts are open.
+    pub fn with_only(&self, world: &dyn World, ids: &[BundleId]) -> Self {
+        let open = ids.iter().filter_map(|id| self.open.get(id)).cloned();
+        Self::restore(self.config.clone(), world, open, self.reverts.clone()).with_spent(self.spent)
+    }
+
     /// What it was made with.
     pub fn config(&self) -> &Config {
         &self.config

@@ -215,6 +215,39 @@ pub enum Request {
     Place(BundleId),
     /// Gateway to a ledger, from format 11: the decisions that it has settled on the rounds of `group` in the block at `height`.
     SettledRounds { height: u64, group: Name },
+    /// From format 12, a ledger's leader to its followers, in the cross-check of a `Query`: only the `awaited` parts put
+    /// that `question` in doubt.
+    QueryAwaiting { question: Bytes, awaited: Awaited },
+}
+
+/// The open parts that a query waits for, where rounds overlap. Nobody had heard of a later one when the query came, and
+/// nothing that has landed can have followed from one.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Awaited {
+    /// Up to the last round that was open when it came.
+    pub open: RoundPlace,
+    /// Up to the last round that has landed, or that was open at a cut. Whoever had heard of an earlier one's outcome
+    /// may have sent what has landed.
+    pub overtaken: RoundPlace,
+}
+
+/// Where a round comes among all that one ledger holds.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RoundPlace {
+    height: u64,
+    number: u64,
+}
+
+impl RoundPlace {
+    /// That of `round`.
+    pub fn of(round: LinkAt) -> Self {
+        Self { height: round.height, number: round.number }
+    }
+
+    /// Whether `link` is this round or an earlier one, or has no rounds.
+    pub fn covers(self, link: LinkAt) -> bool {
+        !link.is_round() || Self::of(link) <= self
+    }
 }
 
 impl Request {

@@ -5,14 +5,16 @@
 //! about the present, by a hash or at `latest` or `finalized`, waits until no such part could change its answer.
 //! A question about a numbered block never waits: that block will not change.
 
+mod awaited;
 mod cursors;
 mod history;
 mod state;
 
+pub(crate) use awaited::EarlierHolds;
 use bytes::Bytes;
 pub(crate) use cursors::{Cursors, Logged};
 use sb_eth::{Answer, Heads, Info, Query, Unanswerable};
-use sb_evm::Key;
+use sb_evm::{Evm, Key};
 use sb_ledger::engine::{Queried, Reply};
 use sb_protocol::{format::since, wire};
 use sb_store::Store;
@@ -20,7 +22,8 @@ use sb_store::Store;
 use crate::engine::EvmEngine;
 
 impl EvmEngine {
-    pub(crate) fn answer(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
+    /// `evm` has the open parts that it waits for.
+    pub(crate) fn answer(&self, evm: &Evm, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
         let Some(query) = Query::decode(question) else {
             return Queried::from(refuse(Unanswerable::Malformed));
         };
@@ -33,19 +36,21 @@ impl EvmEngine {
                 })))
             }
             Query::Heads => now(Answer::Heads(self.heads())),
-            Query::Balance { account, at } => return self.word(store, Key::Balance(account), at),
-            Query::Nonce { account, at } => return self.word(store, Key::Nonce(account), at),
-            Query::Code { account, at } => return self.word(store, Key::Code(account), at),
-            Query::Storage { account, slot, at } => return self.word(store, Key::Slot(account, slot), at),
-            Query::MoneyBalance { account } => return self.money_balance(account, max_work_us),
-            Query::Call { call, at } => return self.call(store, &call, at, max_work_us),
-            Query::Estimate { call } => return self.estimate(&call, max_work_us),
-            Query::Simulate { bundle } => return self.simulate(&bundle, max_work_us),
+            Query::Balance { account, at } => return self.word(evm, store, Key::Balance(account), at),
+            Query::Nonce { account, at } => return self.word(evm, store, Key::Nonce(account), at),
+            Query::Code { account, at } => return self.word(evm, store, Key::Code(account), at),
+            Query::Storage { account, slot, at } => {
+                return self.word(evm, store, Key::Slot(account, slot), at);
+            }
+            Query::MoneyBalance { account } => return self.money_balance(evm, account, max_work_us),
+            Query::Call { call, at } => return self.call(evm, store, &call, at, max_work_us),
+            Query::Estimate { call } => return self.estimate(evm, &call, max_work_us),
+            Query::Simulate { bundle } => return self.simulate(evm, &bundle, max_work_us),
             Query::Block { at, detail } => self.block(store, at, detail),
             Query::BlockHeads { newest, count } => self.block_heads(store, newest, count),
             Query::Transaction { hash } => self.transaction(store, hash),
             Query::TransactionAt { at, index } => self.transaction_at(store, at, index),
-            Query::Logs(filter) => self.logs(store, filter),
+            Query::Logs(filter) => self.logs(evm, store, filter),
             Query::FreeNonce { account, is_pending } => self.free_nonce(account, is_pending),
             Query::RaiseCursor { filter, at_least } => {
                 Reply::Unchecked(wire::encode(&Answer::Word(self.cursors.raise(filter, at_least))).into())

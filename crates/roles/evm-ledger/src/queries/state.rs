@@ -26,8 +26,8 @@ struct Scene<'a> {
 }
 
 impl EvmEngine {
-    pub(super) fn word(&self, store: &Store, key: Key, at: At) -> Queried {
-        self.read_at(store, at, |Scene { evm, world, .. }| {
+    pub(super) fn word(&self, evm: &Evm, store: &Store, key: Key, at: At) -> Queried {
+        self.read_at(evm, store, at, |Scene { evm, world, .. }| {
             let account = |address| world.account(address).unwrap_or_default();
             let answer = match key {
                 Key::Slot(address, slot) => Answer::Word(world.slot(address, slot)),
@@ -59,44 +59,41 @@ impl EvmEngine {
         now(Answer::UsedNonces(used.collect()))
     }
 
-    pub(super) fn call(&self, store: &Store, call: &Call, at: At, max_work_us: u64) -> Queried {
-        self.read_at(store, at, |Scene { evm, world, block }| {
+    pub(super) fn call(&self, evm: &Evm, store: &Store, call: &Call, at: At, max_work_us: u64) -> Queried {
+        self.read_at(evm, store, at, |Scene { evm, world, block }| {
             queried(evm.call(world, block, call, max_work_us), Answer::Ran)
         })
     }
 
-    pub(super) fn money_balance(&self, account: Address, max_work_us: u64) -> Queried {
+    pub(super) fn money_balance(&self, evm: &Evm, account: Address, max_work_us: u64) -> Queried {
         let Some(money) = self.evm.config().settings.money else {
             return Queried::from(refuse(Unanswerable::NoMoney));
         };
         let input = [&BALANCE_OF, &account.into_word()[..]].concat().into();
         let call = Call { to: Some(money.token), input, ..Call::default() };
-        queried(
-            self.evm.call(&self.present(), self.next_block(), &call, max_work_us),
-            |outcome| match outcome {
-                Outcome::Returned { output, .. } if output.len() >= 32 => {
-                    Answer::Word(U256::from_be_slice(&output[..32]) / money.scale)
-                }
-                _ => Answer::Unanswerable(Unanswerable::NoMoney),
-            },
-        )
+        queried(evm.call(&self.present(), self.next_block(), &call, max_work_us), |outcome| match outcome {
+            Outcome::Returned { output, .. } if output.len() >= 32 => {
+                Answer::Word(U256::from_be_slice(&output[..32]) / money.scale)
+            }
+            _ => Answer::Unanswerable(Unanswerable::NoMoney),
+        })
     }
 
-    pub(super) fn estimate(&self, call: &Call, max_work_us: u64) -> Queried {
-        queried(self.evm.estimate(&self.present(), self.next_block(), call, max_work_us), Answer::Ran)
+    pub(super) fn estimate(&self, evm: &Evm, call: &Call, max_work_us: u64) -> Queried {
+        queried(evm.estimate(&self.present(), self.next_block(), call, max_work_us), Answer::Ran)
     }
 
-    pub(super) fn simulate(&self, bundle: &Bundle, max_work_us: u64) -> Queried {
-        queried(self.evm.simulate(&self.present(), self.next_block(), bundle, max_work_us), Answer::from)
+    pub(super) fn simulate(&self, evm: &Evm, bundle: &Bundle, max_work_us: u64) -> Queried {
+        queried(evm.simulate(&self.present(), self.next_block(), bundle, max_work_us), Answer::from)
     }
 
-    fn read_at(&self, store: &Store, at: At, read: impl FnOnce(Scene) -> Queried) -> Queried {
+    fn read_at(&self, evm: &Evm, store: &Store, at: At, read: impl FnOnce(Scene) -> Queried) -> Queried {
         let tip = self.blocks.tip();
         let number = match at {
             At::Latest => {
                 // A contract must not see a time before that of a part whose writes it reads.
                 let block = if tip.settled.is_empty() { tip.latest } else { tip.next };
-                return read(Scene { evm: &self.evm, world: &self.present(), block });
+                return read(Scene { evm, world: &self.present(), block });
             }
             At::Finalized => return self.read_finalized(read),
             At::Number(number) => Some(number).filter(|&number| number <= tip.latest.number),

@@ -62,7 +62,11 @@ impl Replica {
     }
 
     pub(crate) fn ask_bytes(&self, question: &[u8]) -> Result<Answer, No> {
-        let bytes = match self.engine.query(&self.store, question, u64::MAX).reply {
+        Self::read(self.engine.query(&self.store, question, u64::MAX).reply)
+    }
+
+    pub(crate) fn read(reply: Reply) -> Result<Answer, No> {
+        let bytes = match reply {
             Reply::Now(bytes) | Reply::Unchecked(bytes) => bytes,
             Reply::AfterNote(_) => panic!("only a leader logs"),
             Reply::FromDisk(read) => read().unwrap(),
@@ -145,7 +149,11 @@ impl Ledger {
 
     /// Holds each of `parts` in a batch of its own, and seals the block.
     pub(crate) fn link(&mut self, parts: &[&CheckedBundle]) -> LinkAt {
-        let link = LinkAt { height: self.height, slot: self.height, group: Name::new("builder"), number: 1 };
+        self.link_numbered(1, parts)
+    }
+
+    pub(crate) fn link_numbered(&mut self, number: u64, parts: &[&CheckedBundle]) -> LinkAt {
+        let link = LinkAt { height: self.height, slot: self.height, group: Name::new("builder"), number };
         for part in parts {
             let held = self.command(|engine, _| {
                 engine.begin_batch(link);

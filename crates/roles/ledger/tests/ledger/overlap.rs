@@ -1,22 +1,26 @@
 //! Rounds overlap, so a busy ledger always has an open part, and some entry on its way through the log.
 
+use std::cell::Cell;
+
 use sb_execution::{
     Key, Range, References, View,
     kinds::{Marketplace, Money},
 };
-use sb_group::{Request, Response};
+use sb_group::{Message, Request, Response, Trouble};
 use sb_protocol::{
-    AsOf, CheckedBundle,
+    AsOf, Certificate, CheckedBundle,
     Decision::{Committed, Open, Void},
-    Genesis, Step, action,
+    Genesis, LinkAt, Step, action,
     format::Format,
-    wire,
+    round_number, wire,
 };
 
 use crate::{
     cast::*,
+    link::{number_on, signed},
     net::{Asked, Net},
     rounds::{end_of, offer_of, start, start_in, start_on},
+    trio::{Trio, bundle_of, call},
 };
 
 fn exactly(value: u64) -> View {
@@ -220,4 +224,58 @@ fn a_read_of_a_busy_listing_shows_it_gone_only_with_its_last_item() {
     let [one_left, none_left] = [one_left, none_left].map(|asked| net.seen(asked).unwrap().1);
     assert_eq!((cell(&one_left[0]).is_empty(), &one_left[1]), (false, &exactly(1)));
     assert_eq!((cell(&none_left[0]).is_empty(), &none_left[1]), (true, &exactly(0)));
+}
+
+/// What three replicas answer to a read of the shop's balance between two rounds, which are void in the end. Followers hear
+/// of its cross-checks only from `heard_from_ms` on.
+fn read_between_rounds(heard_from_ms: u64) -> Vec<Response> {
+    let (now_ms, sales) = (Cell::new(0), [1, 2].map(|seats| bundle_of(checkout(&ALICE, seats))));
+    let speak = |uptime_ms, heard: &[(u16, Message)]| {
+        now_ms.set(uptime_ms);
+        let base = || {
+            let mut bases = heard.iter().filter_map(|(_, message)| match message {
+                Message::Answer { response: Response::Base { base, .. }, .. } => Some(*base),
+                _ => None,
+            });
+            bases.next().expect("it was read")
+        };
+        let void = |index: u64| {
+            let link = LinkAt::on(&base(), BUILDER.group, round_number(number_on(base()), index));
+            let (parts, (votes, signature)) = (vec![(sales[index as usize].0, Void)], Default::default());
+            Request::Settle(signed(Certificate { link, ledger: CASH, parts, votes, signature }))
+        };
+        let request = match uptime_ms {
+            2100 => {
+                Request::Stage { bundles: sales.clone().map(|it| it.1).to_vec().into(), forget: Vec::new() }
+            }
+            2110 => {
+                Request::Read { slot: START_MS / 1000 + 2, keys: Vec::new(), close_ms: 0, unconfirmed: true }
+            }
+            2120 => offer_of(base(), 0, &[sales[0].0]),
+            2150 => {
+                let look = Request::Look { keys: vec![Money::balance(SHOP)], patient: true };
+                return vec![(gateway(), call(0, look))];
+            }
+            2160 => offer_of(base(), 1, &[sales[1].0]),
+            2400 | 2401 => void(uptime_ms - 2400),
+            _ => return Vec::new(),
+        };
+        vec![(BUILDER, call(uptime_ms, request))]
+    };
+    let pass_on = |it| (!matches!(it, Message::CrossCheck(_)) || now_ms.get() >= heard_from_ms).then_some(it);
+    let answer = |(_, message)| match message {
+        Message::Answer { serial: 0, response, .. } => Some(response),
+        _ => None,
+    };
+    Trio::start_with_rounds(|_, _| {}).run(speak, pass_on).into_iter().filter_map(answer).collect()
+}
+
+#[test]
+fn a_waiting_read_needs_a_followers_word_and_begins_again_if_the_followers_are_further_on() {
+    for heard_from_ms in [0, 2170] {
+        let told = read_between_rounds(heard_from_ms);
+        assert!(matches!(&told[..], [Response::Seen { views, .. }] if views[0].is_certain()), "{told:?}");
+    }
+    let told = read_between_rounds(u64::MAX);
+    assert!(matches!(told[..], [Response::Trouble(Trouble::Unavailable)]), "{told:?}");
 }
