@@ -9,6 +9,7 @@ mod isolation;
 mod ledger;
 mod load;
 mod old_batches;
+mod overlaps;
 mod pruning;
 mod rounds;
 mod stage;
