@@ -38,7 +38,7 @@ pub struct Plan {
     pub(crate) needs: Option<Span>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Needs {
     pub(crate) list: Vec<(u32, Need)>,
     /// The cells' values.

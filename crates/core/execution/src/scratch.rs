@@ -140,7 +140,7 @@ pub fn failure_on(rules: &dyn Rules, bundle: &Bundle, ledger: Name, views: Vec<V
 }
 
 /// A [`Footprint`]'s keys, as their ledger reported them. It can grow: a part may be run once its keys are read.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Scratch {
     footprint: Footprint,
     views: Vec<View>,

@@ -157,7 +157,7 @@ fn a_round_may_read_twice_while_a_second_group_is_announced() {
 }
 
 #[test]
-fn a_round_that_has_outlasted_its_beat_is_settled_after_the_reads_for_the_next() {
+fn a_round_that_has_outlasted_its_beat_is_settled_after_the_next_is_offered() {
     let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_rounds());
     stage.ledger(b).commit_ms = 60;
     stage.wait_until(400);
@@ -165,12 +165,14 @@ fn a_round_that_has_outlasted_its_beat_is_settled_after_the_reads_for_the_next()
     stage.wait_ms(20);
     let next = stage.save([a, b]).unwrap();
     stage.waits_ms(next);
+    // It lists them as it answers them.
+    stage.ledger(b).asked.sort_by_key(|&(came_ms, _)| came_ms);
     let kinds = stage.ledger(b).asked.iter().map(|(_, request)| match request {
         Request::Read { .. } => "read",
         Request::Round { .. } => "offer",
         _ => "decision",
     });
-    assert_eq!(Vec::from_iter(kinds), ["read", "offer", "read", "decision", "offer"]);
+    assert_eq!(Vec::from_iter(kinds), ["read", "offer", "read", "offer", "decision"]);
 }
 
 #[test]

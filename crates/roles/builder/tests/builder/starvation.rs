@@ -232,7 +232,7 @@ fn beside_heavy_bundles_for_a_ledger_that_was_paused_no_ordinary_one_is_refused(
     let [user, friend] = ["user", "friend"].map(|name| Wallet::derive(0, name, 0));
     let mut last_refusals = BTreeMap::new();
     for tenth in 0..100 {
-        stage.ledger(paused).cut_ms = if (10..50).contains(&tenth) { 900 } else { 0 };
+        stage.ledger(paused).cut_ms = if (10..50).contains(&tenth) { 5000 } else { 0 };
         let programme = |owner, amount| Step {
             amount,
             price: 1,

@@ -20,8 +20,8 @@ fn count(stage: &mut Stage, ledger: Name, is_counted: fn(&Request) -> bool) -> u
 }
 
 #[test]
-fn a_late_read_is_waited_for_only_if_many_of_the_rounds_bundles_need_it() {
-    for (on_slow, rounds, wait_ms) in [(1, 3, 0..=20), (20, 2, 30..=40)] {
+fn a_late_read_holds_up_only_its_own_bundles_which_get_a_round_of_their_own() {
+    for on_slow in [1, 20] {
         let ([slow, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());
         stage.ledger(slow).read_ms = 25;
         // This takes the present beat, so that the rest are all staged before their round begins.
@@ -31,9 +31,9 @@ fn a_late_read_is_waited_for_only_if_many_of_the_rounds_bundles_need_it() {
         let [own, other] = save_together(&mut stage, [([slow, b], on_slow), ([b, c], 20)]);
         stage.wait_until(440);
         let waited_ms = stage.waits_ms(other);
-        assert!(wait_ms.contains(&waited_ms), "the others waited {waited_ms} ms for {on_slow}");
-        assert!(stage.waits_ms(own) <= 60);
-        assert_eq!(count(&mut stage, b, |it| matches!(it, Request::Round { .. })), rounds);
+        assert!(waited_ms <= 20, "the others waited {waited_ms} ms for {on_slow}");
+        assert!(stage.waits_ms(own) <= 40);
+        assert_eq!(count(&mut stage, b, |it| matches!(it, Request::Round { .. })), 3);
     }
 }
 
@@ -90,24 +90,22 @@ fn beside_a_slow_ledger(stage: &mut Stage, duration_ms: u64) -> (usize, u64) {
 }
 
 #[test]
-fn a_ledger_with_few_bundles_and_slow_votes_is_left_out_of_some_rounds() {
-    let mut stage = Stage::start_with_rounds();
-    stage.ledger(LEDGERS[0]).commit_ms = 140;
-    let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 4000);
-    assert!(
-        held_up_percent <= 60 && own_ms <= 400,
-        "{held_up_percent}% were held up, and its own waited {own_ms} ms"
-    );
-}
-
-#[test]
-fn a_ledger_whose_rounds_take_most_of_a_slot_leaves_the_others_half_of_the_time() {
-    let mut stage = Stage::start_with_rounds();
-    (stage.ledger(LEDGERS[0]).read_ms, stage.ledger(LEDGERS[0]).commit_ms) = (350, 400);
-    let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 10_000);
-    assert!(held_up_percent <= 50, "{held_up_percent}% were held up");
-    // The builder first has to see two slow reads, and then two slow votes.
-    assert!(own_ms <= 5500, "its own waited {own_ms} ms");
+fn a_ledger_with_slow_reads_or_votes_holds_up_no_other_bundle_and_lands_its_own() {
+    for (read_ms, commit_ms, most_ms) in [(0, 140, 300), (350, 400, 1300), (0, 900, 1600)] {
+        let mut stage = Stage::start_with_rounds();
+        (stage.ledger(LEDGERS[0]).read_ms, stage.ledger(LEDGERS[0]).commit_ms) = (read_ms, commit_ms);
+        // The builder gives up on the first votes that are very late, and learns from them.
+        let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 4000);
+        assert!(
+            held_up_percent <= 2 && own_ms <= most_ms + commit_ms,
+            "at first: {held_up_percent}%, {own_ms} ms"
+        );
+        let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 4000);
+        assert!(
+            held_up_percent == 0 && own_ms <= most_ms,
+            "beside {read_ms} and {commit_ms} ms, {held_up_percent}% were held up, and its own waited {own_ms} ms"
+        );
+    }
 }
 
 #[test]

@@ -84,6 +84,11 @@ impl Held {
         has_room
     }
 
+    /// Whether a bundle is surplus, or may become so in a review that tries this much `rested` weight again.
+    pub(crate) fn is_crowded(&self, rested: usize) -> bool {
+        !self.surplus.is_empty() || 2 * rested > MAX_RETRIED_WEIGHT
+    }
+
     pub(crate) fn contains(&self, id: &BundleId) -> bool {
         self.is_retried(id) || self.surplus.contains_key(id)
     }

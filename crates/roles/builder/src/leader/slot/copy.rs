@@ -45,6 +45,7 @@ pub(crate) struct Asking<'a> {
 }
 
 /// It has the holds and the credits of all that its round has linked.
+#[derive(Clone)]
 pub(crate) struct LedgerCopy {
     pub(crate) ledger: Name,
     rules: Arc<dyn Rules>,
@@ -72,6 +73,18 @@ impl LedgerCopy {
             base: None,
             shown: Reading::new(&[], Vec::new()),
             cells_to_guess: Vec::new(),
+        }
+    }
+
+    /// One of the same ledger, with no parts.
+    pub(crate) fn unasked(&self) -> Self {
+        Self::new(self.ledger, self.rules.clone())
+    }
+
+    /// Leaves a `part` to a clone of this copy.
+    pub(crate) fn disown(&mut self, part: Part) {
+        if let Part::Checked(part) = part {
+            self.verdicts.disown(part);
         }
     }
 

@@ -46,19 +46,25 @@ pub(crate) fn payers(bundle: &Bundle) -> impl Iterator<Item = Account> {
     bundle.steps.iter().filter(|step| step.payment == 0).map(|step| (step.ledger, step.from))
 }
 
-/// For each account that some bundles credit, the earliest of their turns.
-#[derive(Default)]
-pub(crate) struct Lenders(HashMap<Account, u64>);
+/// For each account that is short, the earliest turn among the bundles that credit it.
+pub(crate) struct Lenders(HashMap<Account, Option<u64>>);
 
 impl Lenders {
+    /// None yet, to the accounts of these bundles.
+    pub(crate) fn to(short: &[Short]) -> Self {
+        Self(short.iter().map(|it| (it.account, None)).collect())
+    }
+
     pub(crate) fn add(&mut self, turn: u64, bundle: &Bundle) {
         for account in credited(bundle) {
-            self.0.entry(account).and_modify(|first| *first = turn.min(*first)).or_insert(turn);
+            if let Some(first) = self.0.get_mut(&account) {
+                *first = Some(first.map_or(turn, |it| it.min(turn)));
+            }
         }
     }
 
     pub(crate) fn first_for(&self, account: &Account) -> Option<u64> {
-        self.0.get(account).copied()
+        *self.0.get(account)?
     }
 }
 

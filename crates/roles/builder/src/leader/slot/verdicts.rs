@@ -42,6 +42,7 @@ impl FailedPart {
     }
 }
 
+#[derive(Clone)]
 struct Entry {
     turn: u64,
     bundle: Arc<CheckedBundle>,
@@ -51,9 +52,12 @@ struct Entry {
     has_waited: bool,
     was_run: bool,
     is_linked: bool,
+    /// Whether its bundle has gone on in another round.
+    is_disowned: bool,
 }
 
 /// Parts are named by the order in which they were added.
+#[derive(Clone)]
 pub(crate) struct Verdicts {
     ledger: Name,
     entries: Vec<Entry>,
@@ -77,6 +81,7 @@ impl Verdicts {
             has_waited: false,
             was_run: false,
             is_linked: false,
+            is_disowned: false,
         });
         self.to_ask.insert(part);
         part
@@ -150,10 +155,14 @@ impl Verdicts {
         self.entries[part as usize].is_linked = true;
     }
 
+    pub(crate) fn disown(&mut self, part: u32) {
+        self.entries[part as usize].is_disowned = true;
+    }
+
     /// The bundles before this turn that the ledger has not run, each with whether it waits for another anyway.
     pub(crate) fn untried(&self, before_turn: u64) -> impl Iterator<Item = (&Arc<CheckedBundle>, bool)> {
         let early = self.entries.iter().take_while(move |it| it.turn < before_turn);
-        early.filter(|it| !it.was_run).map(|it| (&it.bundle, it.has_waited))
+        early.filter(|it| !it.was_run && !it.is_disowned).map(|it| (&it.bundle, it.has_waited))
     }
 }
 
@@ -195,7 +204,7 @@ impl CheckOrder {
             return;
         }
         self.moves += 1;
-        for entry in verdicts.entries.iter().filter(|it| it.was_run && !it.is_linked) {
+        for entry in verdicts.entries.iter().filter(|it| it.was_run && !it.is_linked && !it.is_disowned) {
             let place = self.places.entry(entry.bundle.id).or_default();
             place.tries += 1;
             if entry.verdict == PartVerdict::Yes {

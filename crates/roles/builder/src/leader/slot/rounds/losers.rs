@@ -5,11 +5,11 @@
 //! they are settled, and is otherwise tried in the next round. None fails while a pending bundle
 //! [may fund it](super::super::deferrals).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_group::Response;
-use sb_protocol::{BundleId, Name};
+use sb_protocol::{BundleId, CheckedBundle, Name};
 
 use super::{
     super::{
@@ -20,18 +20,19 @@ use super::{
         recheck::{Judged, Moment, Recheck},
         simulation::{Simulation, Stop},
     },
-    Round, Rounds, Stage,
+    Round, Rounds,
     line::Until,
 };
-use crate::leader::{Asked, Context};
+use crate::{
+    leader::{Asked, Context},
+    state::InLine,
+};
 
 /// Each round tries so much weight again of the bundles that depend on others...
 const MAX_RETRIED_WEIGHT: usize = 2048;
 /// ...and beyond that the first few of each signer, up to this weight. The rest wait for the review.
 const MAX_RETRIED_FIRSTS_WEIGHT: usize = 4 * MAX_RETRIED_WEIGHT;
 const FIRSTS_PER_SIGNER: usize = 4;
-/// A round counts as contended if one part in this many has to be tried again.
-const CONTENDED_PART: usize = 100;
 
 #[derive(Default)]
 pub(super) struct Losers {
@@ -70,6 +71,24 @@ impl Losers {
     }
 }
 
+impl Rounds {
+    /// The pending bundles that may land soon, and are in no round that is being simulated, each with its turn. A read
+    /// does not show what those bring that are linked, until their ledger holds them.
+    fn elsewhere<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (u64, &'a Arc<CheckedBundle>)> {
+        let core = cx.core();
+        let drafted = self.unlogged().map(|it| &it.draft).chain([&self.next]).flat_map(|it| &it.bundles);
+        let linked =
+            core.open_rounds().flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
+        // A void bundle may have gone to the back of the line.
+        let is_back = |it: &InLine| core.first_turn(it.turn) != it.turn;
+        let in_line = linked
+            .filter_map(|turn| core.in_line_at(turn))
+            .chain(self.line.left_for_next(cx))
+            .chain(core.in_line_from(self.line.next_turn()).filter(is_back));
+        drafted.map(|it| (it.turn, &it.bundle)).chain(in_line.map(|it| (it.turn, it.bundle)))
+    }
+}
+
 impl Slot {
     /// Defers the bundles of the `round` that lack what another pending bundle may bring.
     fn defer_borrowers(&mut self, cx: &Context, rounds: &Rounds, round: &Round, simulation: &Simulation) {
@@ -85,10 +104,11 @@ impl Slot {
             Stop::Depends(..) => round.whole.is_none(),
             Stop::Fails(lane) => losers.has_had_its_cut(&it.id, lane) == Some(false),
         };
-        let mut likely = Lenders::default();
+        let mut likely = Lenders::to(&short);
         rest().filter(may_land).for_each(|(it, _)| likely.add(first_turn(it.turn), &it.bundle.bundle));
-        let left_out = line.left_for_next(cx).take_while(|_| !short.is_empty());
-        left_out.for_each(|it| likely.add(first_turn(it.turn), &it.bundle.bundle));
+        if !short.is_empty() {
+            rounds.elsewhere(cx).for_each(|(turn, it)| likely.add(first_turn(turn), &it.bundle));
+        }
         self.deferrals.grant(time, &short, |account| {
             likely.first_for(account).into_iter().chain(line.first_parked_lender(account)).min()
         });
@@ -103,7 +123,7 @@ impl Slot {
             Stop::Depends(..) => round.whole.is_some() && cx.network.builders.len() == 1,
             Stop::Unready => false,
         };
-        let mut doubtful = Lenders::default();
+        let mut doubtful = Lenders::to(&short);
         rest().filter(is_doubtful).for_each(|(it, _)| doubtful.add(first_turn(it.turn), &it.bundle.bundle));
         self.deferrals.grant_in_doubt(time, &short, &doubtful);
     }
@@ -117,7 +137,7 @@ impl Slot {
         simulation: &mut Simulation,
     ) {
         self.defer_borrowers(world.cx, rounds, round, simulation);
-        let (Round { draft, .. }, Rounds { line, losers, shares, is_contended, .. }) = (round, rounds);
+        let (Round { draft, .. }, Rounds { line, losers, shares, contention, .. }) = (round, rounds);
         // A second group that is only announced has no links, and other rounds go on meanwhile.
         if round.whole.is_some() && world.cx.network.builders.len() > 1 {
             simulation.give_up_on_spent_credits(draft);
@@ -126,8 +146,10 @@ impl Slot {
         let mut failing = BTreeMap::<_, Vec<_>>::new();
         let (mut retried_weight, mut retried_of) = (0, HashMap::<_, usize>::new());
         let mut helped_weight = 0;
-        losers.blocked.clear();
-        for (Drafted { turn, id, bundle, parts }, stop) in simulation.rest(draft) {
+        if round.is_new {
+            losers.blocked.clear();
+        }
+        for (Drafted { turn, id, bundle, parts, .. }, stop) in simulation.rest(draft) {
             for &(lane, _) in parts {
                 let ledger = draft.lanes[usize::from(lane)].copy.ledger;
                 if let Some(share) =
@@ -176,7 +198,7 @@ impl Slot {
                 }
             }
         }
-        *is_contended = retried_weight * CONTENDED_PART > draft.weight;
+        contention.note_retried(retried_weight);
         // Only a ledger's leader has read the round's state, so none fails on that alone.
         for ((ledger, moment), ids) in failing {
             losers.judge(world, ledger, ids, moment);
@@ -191,10 +213,12 @@ impl Slot {
         }
     }
 
-    /// `ledger` has settled a round. Unless the next is under way, the bundles that lost to this one hear of it now.
-    pub(crate) fn round_settled(&mut self, world: &mut World, ledger: Name) {
+    /// `ledger` has settled the round with this `number`. Unless the next is about to try them, the bundles that lost to
+    /// this one hear of it now.
+    pub(crate) fn round_settled(&mut self, world: &mut World, ledger: Name, number: u64) {
         let rounds = &mut self.rounds;
-        if matches!(rounds.stage, Stage::Between)
+        rounds.contention.settled(number, ledger);
+        if !rounds.unlogged().any(|it| it.is_new)
             && let Some(ids) = rounds.losers.blocked.remove(&ledger)
         {
             rounds.losers.judge(world, ledger, ids, Moment::Settled);

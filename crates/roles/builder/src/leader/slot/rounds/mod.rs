@@ -1,37 +1,46 @@
-//! The leader's side of rounds, as a state machine.
+//! The leader's side of rounds. Each goes through three stages, and several may be in each.
 //!
 //! ```text
-//! Between -> Reading -> Logging -> Voting -> Between
+//! drafted -> reading -> logging -> open -> decided
 //! ```
 //!
-//! A slot is cut into *beats* of `round_ms`. One round begins in each, as soon as the last has its votes and a bundle is
-//! staged. So a lone bundle waits for nothing, and under load each round takes in all that came during the last.
-//! The next round is drafted while this one is voted on. A round that links nothing skips `Logging` and `Voting`.
-//! Once a slot has no time for another round, its link is ended. A new leader carries on from the log.
+//! A slot is cut into *beats* of `round_ms`. One round begins in each, as soon as the last is logged and a bundle is staged.
+//! So a lone bundle waits for nothing, and under load each round takes in all that came while the last was read and logged.
+//! No round waits for an earlier one's votes, or for a late read, unless there is [`contention`]. A round that links nothing
+//! is not logged. Once a slot has no time for another round and all its rounds are decided, its link is ended.
+//! A new leader carries on from the log. Journal: journal/rounds-that-do-not-wait.md.
 //!
-//! A network without rounds has one in each slot, which is its [`whole`] link. The [`mode`] changes only between links.
+//! In format 11 the log has one open round at most. A network without rounds has one in each slot, which is its [`whole`]
+//! link. The [`mode`] changes only between links.
 
+mod contention;
 mod line;
 mod losers;
 mod mode;
 mod patience;
+mod questions;
 mod reading;
-mod stragglers;
 mod voting;
 mod whole;
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use sb_group::{Request, Response};
 use sb_host::Point;
-use sb_protocol::{BundleId, Name, Reason, Status, sabotage::Bug};
+use sb_protocol::{BundleId, Name, Reason, Status, format::since, sabotage::Bug};
 
+pub(crate) use self::questions::Question;
 use self::{
+    contention::Contention,
     line::{Line, Until},
     losers::Losers,
     mode::Mode,
     patience::Patience,
-    stragglers::Stragglers,
+    questions::{Answered, Questions},
+    reading::Reading,
     voting::Voting,
     whole::{Deadlines, Whole},
 };
@@ -44,13 +53,15 @@ use super::{
     recheck::Moment,
 };
 use crate::{
-    BuilderCommand,
+    BuilderCommand, UnendedLink,
     leader::{Context, Ledgers, certificates::is_in_arrears, staging::Need},
+    link::whole_number,
 };
 
 /// The most that a round's bundles may weigh. It takes most of a slot on a busy machine.
 const MAX_WEIGHT: usize = Request::MAX_LINK_WEIGHT / 4;
-/// The same for one ledger's parts of a round, so that its backlog leaves room for the others.
+/// The same for one ledger's parts of a round, so that its backlog leaves room for the others. A ledger that has yet to
+/// answer for so much is asked about no more.
 const MAX_WEIGHT_ON_LEDGER: usize = MAX_WEIGHT / 2;
 /// The same for its parts of all rounds of a slot, which bounds its block.
 const MAX_BLOCK_WEIGHT: usize = Request::MAX_LINK_WEIGHT / 2;
@@ -62,35 +73,23 @@ const MAX_WASTED_PARTS: usize = 4096;
 /// Ledgers that have one part in this many of the weight may be slow for that reason alone, and get the time that they need.
 const BUSY_PART: usize = 4;
 
-#[derive(Default)]
-enum Stage {
-    #[default]
-    Between,
-    /// Its reads are out.
-    Reading(Round),
-    /// Its entry is on its way through the log.
-    Logging(Round),
-    /// It is in the log, and is not yet wholly decided.
-    Voting(Round, Voting),
-}
-
-/// The round that is under way. One that a new leader has found open has an empty draft.
+/// A round that is under way. One that a new leader has found open has an empty draft.
 #[derive(Default)]
 struct Round {
     slot: u64,
     draft: Draft,
-    /// When its first reads went out, and its last.
+    /// When its reads went out.
     begun_ms: u64,
-    asked_ms: u64,
     /// When its entry was proposed.
     proposed_ms: u64,
+    /// Whether the next round waits until this one is logged. It waits for none that has fallen behind.
+    is_new: bool,
     /// Whether it is the one round in a slot that tries all that [rests](Until::Review) again.
     is_review: bool,
-    /// Whether any bundle has rested until then. Such a one may be at its last try, so the round waits for all its
-    /// ledgers, and overlaps no other.
+    /// Whether any bundle has rested until then.
     has_rested: bool,
-    /// Whether it is the one round in a slot of a ledger that is always slow.
-    has_slow_ledger: bool,
+    /// Whether it waits for all its ledgers, and overlaps no other round. A bundle may be at its last try in it.
+    runs_alone: bool,
     /// Its deadlines, if it is its slot's whole link.
     whole: Option<Deadlines>,
 }
@@ -100,6 +99,8 @@ struct Round {
 struct Share {
     weight: usize,
     refusals: u8,
+    /// The uptime of the last of those.
+    refused_ms: u64,
     /// How many parts it has been offered, and how many of those it has accepted or vetoed for good.
     offered: usize,
     decided: usize,
@@ -115,12 +116,16 @@ impl Share {
 /// What lasts from round to round. Moments are uptimes.
 #[derive(Default)]
 pub(crate) struct Rounds {
-    stage: Stage,
+    /// Those whose reads are out, the oldest first.
+    reading: Vec<Reading>,
+    /// How many have begun.
+    tickets: u64,
+    /// Those whose entries are on their way through the log, in its order.
+    logging: VecDeque<Round>,
+    /// Those that are in the log and not yet wholly decided, by their numbers.
+    open: BTreeMap<u64, (Round, Voting)>,
     mode: Mode,
     whole: Whole,
-    /// The last round, while the votes that commit all of it are on their way through the log. The next round's entry
-    /// comes after theirs, so it need not wait for them.
-    deciding: Option<(Round, Voting)>,
     line: Line,
     /// The draft for the next round, and if that is a review, the weight that has rested until then.
     next: Draft,
@@ -131,61 +136,78 @@ pub(crate) struct Rounds {
     /// The slot and the beat in which the last round began, and those of the last attempt at one.
     begun: (u64, u64),
     attempted: (u64, u64),
-    /// When the others have had as much time as the last round with a ledger that is always slow has taken.
-    slow_rest_until_ms: u64,
     /// When the next round may begin, if the last is over by then.
     due_ms: u64,
-    /// How long the last rounds have taken until their votes were in.
+    /// How long the last rounds have kept the next from beginning.
     length: Times,
     /// The index of the entry that decided the last round. Its decisions leave once that is confirmed.
     decided_index: u64,
-    /// Those of that round's ledgers that give verdicts.
-    last_checked: Vec<Name>,
-    /// Whether the last round's holds are likely to be in the way of the next.
-    is_contended: bool,
-    /// Whether `End` is on its way through the log.
-    is_ending: bool,
+    /// The number of the link whose `End` is on its way through the log.
+    ending: Option<u64>,
+    contention: Contention,
+    questions: Questions,
     patience: Patience,
-    stragglers: Stragglers,
     losers: Losers,
     decisions: Errands,
 }
 
 impl Rounds {
-    /// Carries on with the link that the log has left, if any.
+    /// Carries on with the links that the log has left, if any.
     pub(super) fn new(cx: &mut Context, ledgers: &mut Ledgers) -> Self {
         let (mode, whole) = (Mode::found(cx), Whole::after(cx.core().last_slot()));
         let mut rounds = Self { mode, whole, slot: cx.slot(), ..Self::default() };
-        let open = cx.core().undecided();
-        if let Some(open) = open {
-            let whole = rounds.is_whole().then(|| Deadlines::of_found_link(cx));
-            let round = Round { slot: open.slot, begun_ms: cx.host.uptime_ms(), whole, ..Round::default() };
-            rounds.enter(Stage::Voting(round, Voting::new(cx, open.number, None)));
+        let mut decisions = Vec::new();
+        for link in cx.core().unended_links() {
+            decisions.extend(link.ledgers().flat_map(|(ledger, _)| link.decisions_for(ledger)));
         }
-        let Some(link) = cx.core().unended() else { return rounds };
-        let decisions = link.ledgers().flat_map(|(ledger, _)| {
-            link.decisions_for(ledger).chain(open.and_then(|round| round.certificate(ledger)))
-        });
-        for decision in Vec::from_iter(decisions) {
+        for open in cx.core().open_rounds() {
+            let whole = rounds.is_whole().then(|| Deadlines::of_found_link(cx));
+            let (begun_ms, runs_alone) = (cx.host.uptime_ms(), whole.is_some());
+            let round = Round { slot: open.slot, begun_ms, runs_alone, whole, ..Round::default() };
+            rounds.open.insert(open.number, (round, Voting::new(cx, open.number, None, Vec::new())));
+            decisions.extend(
+                open.ledgers().filter(|_| open.is_round()).filter_map(|(it, _)| open.certificate(it)),
+            );
+        }
+        for decision in decisions {
             rounds.send_decision(cx, ledgers, decision);
         }
         rounds
     }
 
-    /// The only way into a stage. One that takes no answers awaits none, so an answer reaches only the stage that has asked.
-    fn enter(&mut self, stage: Stage) {
-        if matches!(stage, Stage::Between | Stage::Logging(_)) {
-            self.patience.stop_waiting();
-        }
-        self.stage = stage;
+    /// The numbers of its rounds that are open in the log.
+    pub(super) fn numbers(&self) -> impl Iterator<Item = u64> {
+        self.open.keys().copied()
     }
 
-    /// The number of its round that is open in the log.
-    pub(super) fn number(&self) -> Option<u64> {
-        match (&self.deciding, &self.stage) {
-            (Some((_, voting)), _) | (_, Stage::Voting(_, voting)) => Some(voting.number),
-            _ => None,
-        }
+    /// The rounds that are not yet in the log.
+    fn unlogged(&self) -> impl Iterator<Item = &Round> {
+        self.reading.iter().map(|it| &it.round).chain(&self.logging)
+    }
+
+    /// Whether no round is under way.
+    fn is_idle(&self) -> bool {
+        self.unlogged().next().is_none() && self.open.is_empty()
+    }
+
+    /// Whether several rounds may be open.
+    fn overlaps(&self, cx: &Context) -> bool {
+        cx.format() >= since::OVERLAPPING_ROUNDS && !self.is_whole()
+    }
+
+    /// Whether the log would take another round. An entry that follows a round's last votes finds that round decided.
+    fn may_log(&self, cx: &Context) -> bool {
+        self.overlaps(cx) || self.logging.is_empty() && self.open.values().all(|(_, it)| it.is_sure())
+    }
+
+    /// Whether the rounds that are under way let the next begin.
+    fn is_between(&self, cx: &Context) -> bool {
+        // Once the next slot has a link, no round can join the last one.
+        let is_in_the_way = |it: &Round| it.is_new || it.runs_alone;
+        self.may_log(cx)
+            && !self.unlogged().any(is_in_the_way)
+            && self.reading.iter().all(|it| it.round.slot == cx.slot())
+            && !self.open.values().any(|(it, _)| it.runs_alone)
     }
 
     /// When the next round is likely to begin.
@@ -194,33 +216,29 @@ impl Rounds {
             let is_now = self.whole.is_due(cx) || self.whole.awaits_staging();
             return Need::Link { in_ms: if is_now { 0 } else { cx.until_next_slot_ms() } };
         }
-        let length_ms = self.length.steady_ms();
-        // A round is long when one of its ledgers is, and the next may not be. So this counts on the quickest way to the votes.
-        let over_ms = match &self.stage {
-            Stage::Between => 0,
-            Stage::Reading(_) => cx.host.uptime_ms() + self.patience.two_commits_ms(),
-            Stage::Logging(round) | Stage::Voting(round, _) => {
-                round.proposed_ms + self.patience.two_commits_ms()
-            }
-        };
-        Need::Round { in_ms: self.due_ms.max(over_ms).saturating_sub(cx.host.uptime_ms()), length_ms }
+        let now_ms = cx.host.uptime_ms();
+        let reading = self.reading.iter().filter(|it| it.round.is_new).map(|_| now_ms);
+        let proposed = self.logging.iter().filter(|it| it.is_new).map(|it| it.proposed_ms);
+        let open = self.open.values().filter(|_| !self.overlaps(cx)).map(|(it, _)| it.proposed_ms);
+        // A round is long when one of its ledgers is, and the next may not be. So this counts on the quickest way.
+        let commits_ms = self.patience.commit_ms() * if self.overlaps(cx) { 1 } else { 2 };
+        let over_ms = reading.chain(proposed).chain(open).max().map_or(0, |it| it + commits_ms);
+        Need::Round {
+            in_ms: self.due_ms.max(over_ms).saturating_sub(now_ms),
+            length_ms: self.length.steady_ms(),
+        }
     }
 
     /// Whether the open link's last certificates should come soon, so that no instalment is worth its cost.
     pub(crate) fn is_on_time(&self, cx: &Context) -> bool {
-        match &self.stage {
-            Stage::Voting(Round { slot, whole: Some(_), .. }, _) => {
-                cx.since_ms(*slot) < cx.network.timing().grace_ms
-            }
-            _ => true,
-        }
+        let mut whole = self.open.values().filter(|(it, _)| it.whole.is_some());
+        whole.all(|(it, _)| cx.since_ms(it.slot) < cx.network.timing().grace_ms)
     }
 
     pub(super) fn finished(&mut self, outcomes: &[(BundleId, Status)]) {
         for (id, _) in outcomes {
             self.line.forget(id);
             self.losers.forget(id);
-            self.stragglers.forget(id);
         }
         // Those that fail as held may be most of what has been drafted since their link was decided.
         let was_held =
@@ -232,7 +250,7 @@ impl Rounds {
 
     /// The entry that ends a link of rounds has been applied.
     pub(crate) fn ended(&mut self) {
-        self.is_ending = false;
+        self.ending = None;
     }
 
     /// Whether `ledger` may be in the next round.
@@ -241,7 +259,8 @@ impl Rounds {
             liveness.expects(cx, ledgers, ledger)
         } else {
             ledgers.leader(cx.host, ledger).is_some()
-                && !self.patience.is_late(ledger)
+                && !self.questions.is_late(ledger)
+                && self.questions.weight_on(ledger) < MAX_WEIGHT_ON_LEDGER
                 && self.shares.get(&ledger).is_none_or(|it| !it.is_used_up())
         };
         is_there && !is_in_arrears(cx, ledger)
@@ -261,10 +280,13 @@ impl Rounds {
         MAX_BLOCK_WEIGHT.saturating_sub(used).min(MAX_WEIGHT_ON_LEDGER + self.room_for_rested())
     }
 
-    /// Notes that `ledger` has given no use to a read or an offer. At the slot's end that is no fault of its own.
-    fn refused(&mut self, ledger: Name) {
+    /// Notes that `ledger` has given no use to a read or an offer of this `slot`, which went out at the uptime `asked_ms`.
+    /// One mishap can cost it all the questions that are out, and counts once.
+    fn refused(&mut self, cx: &Context, ledger: Name, (slot, asked_ms): (u64, u64)) {
         let share = self.shares.entry(ledger).or_default();
-        share.refusals = share.refusals.saturating_add(1);
+        if slot == self.slot && asked_ms >= share.refused_ms {
+            (share.refusals, share.refused_ms) = (share.refusals.saturating_add(1), cx.host.uptime_ms());
+        }
     }
 
     /// Gives up the draft of the next round, since bundles that are ahead of it in line are back.
@@ -283,8 +305,7 @@ impl Rounds {
         let slot = cx.slot();
         let mut released = 0;
         if mem::replace(&mut self.slot, slot) != slot {
-            let used_up = |ledger| (ledger, Share { refusals: MAX_REFUSALS, ..Share::default() });
-            self.shares = self.left_out_of_slot(cx).into_iter().map(used_up).collect();
+            self.shares.clear();
             released += self.line.begin_slot();
         }
         if !self.is_whole() && self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
@@ -308,11 +329,18 @@ impl Rounds {
     /// How far into the present slot its next round may begin, unless it is to have none.
     fn next_round_ms(&self, cx: &Context, ledgers: &Ledgers) -> Option<u64> {
         let (now @ (slot, beat), core) = (Self::beat(cx), cx.core());
-        let link = core.unended().filter(|_| !self.is_ending);
-        let takes_rounds = match link {
-            Some(link) => link.slot() == slot && link.has_room() && link.size() < Request::MAX_LINK_WEIGHT,
+        let takes_rounds = match core.unended().filter(|link| link.slot() == slot) {
+            Some(link) => {
+                self.ending != Some(link.number())
+                    && link.has_room()
+                    && link.size() < Request::MAX_LINK_WEIGHT
+            }
             // If the time has gone back, a slot may come again.
-            None => !(slot..=slot + 1).contains(&core.last_slot()),
+            None => {
+                !(slot..=slot + 1).contains(&core.last_slot())
+                    && (self.overlaps(cx) && core.has_room_for_link(slot)
+                        || core.unended_links().all(|it| self.ending == Some(it.number())))
+            }
         };
         let since_ms = cx.since_ms(slot);
         let at_ms = if self.begun == now { (beat + 1) * cx.round_ms() } else { since_ms };
@@ -321,79 +349,91 @@ impl Rounds {
         // unless the round's entry would queue behind the last link's end.
         let offer_ms = self.patience.until_offered_ms(cx, self.next.weight, relays);
         let slot_ms = cx.network.slot_ms;
-        let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4 && !self.is_ending;
+        let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4 && self.ending.is_none();
         (takes_rounds && Mode::wanted(cx) == Mode::Beats && is_in_time).then_some(at_ms)
+    }
+
+    /// The number of the link that is to be ended now. Links end in order, and one that `takes_rounds` does not.
+    fn link_to_end(&self, cx: &Context, takes_rounds: bool) -> Option<u64> {
+        let (core, slot) = (cx.core(), cx.slot());
+        let link = core.unended_links().next().filter(|_| self.ending.is_none())?;
+        // A link of the next slot shows only that the slots' time has just been corrected.
+        let may_grow = core.unended().map(UnendedLink::number) == Some(link.number())
+            && (link.slot() == slot && takes_rounds
+                || link.slot() == slot + 1
+                || self.unlogged().any(|it| it.slot == link.slot()));
+        let mut open = self.open.iter().filter(|&(&number, _)| whole_number(number) == link.number());
+        let is_forgotten = self.begun == (0, 0) && Bug::NewLeaderForgetsEnd.is_planted();
+        (!may_grow && open.all(|(_, (round, it))| it.is_sure() && !round.runs_alone) && !is_forgotten)
+            .then_some(link.number())
     }
 }
 
 impl Slot {
     /// The weight in line for the next round.
     pub(crate) fn in_line(&self, cx: &Context) -> usize {
-        let Rounds { stage, line, .. } = &self.rounds;
-        let in_round = match stage {
-            Stage::Reading(round) | Stage::Logging(round) => round.draft.weight,
-            Stage::Between | Stage::Voting(..) => 0,
-        };
+        let in_round: usize = self.rounds.unlogged().map(|it| it.draft.weight).sum();
         // Between the reviews of other rounds, those that are held are parked.
         let held = if self.rounds.is_whole() { self.held.weight() } else { 0 };
-        cx.core().weight().saturating_sub(in_round + cx.core().linked_weight() + line.passed_over() + held)
+        cx.core()
+            .weight()
+            .saturating_sub(in_round + cx.core().linked_weight() + self.rounds.line.passed_over() + held)
     }
 
     /// Does what is due, and returns when to look again.
     pub(super) fn advance_rounds(&mut self, world: &mut World, rounds: &mut Rounds) -> u64 {
         rounds.follow_time(world.cx);
-        rounds.patience.give_up_on_the_silent(world.cx, world.ledgers);
-        if !matches!(rounds.stage, Stage::Voting(..)) && !rounds.is_deciding(world.cx) {
+        rounds.questions.give_up_on_the_silent(world.cx, world.ledgers);
+        if rounds.open.is_empty() && rounds.decided_index <= world.cx.confirmed_index() {
             rounds.patience.note_votes_confirmed(world.cx);
         }
-        let (stage, wake_ms) = match mem::take(&mut rounds.stage) {
-            Stage::Reading(round) => self.await_round_reads(world, rounds, round),
-            Stage::Voting(..) if Bug::LinkOpenBundle.is_planted() && rounds.whole.is_due(world.cx) => {
-                (rounds.patience, rounds.line, rounds.next) = Default::default();
-                (Stage::Between, 0)
-            }
-            Stage::Voting(round, mut voting) => {
-                let wake_ms = self.collect_round_votes(world, rounds, &round, &mut voting);
-                if voting.is_sure() && !round.has_rested && round.whole.is_none() {
-                    rounds.deciding = Some((round, voting));
-                    (Stage::Between, wake_ms)
-                } else {
-                    (Stage::Voting(round, voting), wake_ms)
-                }
-            }
-            stage @ (Stage::Between | Stage::Logging(..)) => (stage, u64::MAX),
-        };
-        rounds.enter(stage);
+        if Bug::LinkOpenBundle.is_planted() && !rounds.open.is_empty() && rounds.whole.is_due(world.cx) {
+            (rounds.open, rounds.reading, rounds.questions, rounds.line, rounds.next) = Default::default();
+        }
+        // The oldest first, so that offers leave in the order in which ledgers take them.
+        let (mut open, mut wake_ms) = (mem::take(&mut rounds.open), u64::MAX);
+        for (round, voting) in open.values_mut() {
+            wake_ms = wake_ms.min(self.collect_round_votes(world, rounds, round, voting));
+        }
+        rounds.open = open;
+        wake_ms = wake_ms.min(self.await_reads(world, rounds));
         self.judge_unvoted(world, &mut rounds.whole);
         rounds.follow_mode(world);
         let blind_until_ms = self.liveness.blind_until_ms(world.cx);
-        let is_between = matches!(rounds.stage, Stage::Between);
-        wake_ms.min(match rounds.stage {
-            Stage::Reading(_) => u64::MAX,
-            _ if world.cx.host.uptime_ms() < blind_until_ms => blind_until_ms,
-            _ if rounds.is_whole() => self.prepare_whole(world, rounds, is_between),
-            _ => self.prepare_round(world, rounds, is_between),
+        wake_ms.min(if rounds.reading.iter().any(|it| it.round.is_new) {
+            u64::MAX
+        } else if world.cx.host.uptime_ms() < blind_until_ms {
+            blind_until_ms
+        } else if rounds.is_whole() {
+            self.prepare_whole(world, rounds, rounds.is_idle())
+        } else {
+            self.prepare_round(world, rounds)
         })
     }
 
-    /// Drafts the next round, and begins it or ends the link when that is due. Returns when to look again.
-    fn prepare_round(&mut self, world: &mut World, rounds: &mut Rounds, is_between: bool) -> u64 {
+    /// Whether the next round is a review in which a bundle may have its last try.
+    fn next_runs_alone(&self, rounds: &Rounds) -> bool {
+        rounds.rested.is_some_and(|weight| self.held.is_crowded(weight))
+    }
+
+    /// Drafts the next round, and begins it or ends a link when that is due. Returns when to look again.
+    fn prepare_round(&mut self, world: &mut World, rounds: &mut Rounds) -> u64 {
         let (now_ms, slot) = (world.cx.host.uptime_ms(), world.cx.slot());
         let next_ms = rounds.next_round_ms(world.cx, world.ledgers);
         rounds.due_ms = world.cx.uptime_at(slot, next_ms.unwrap_or(world.cx.network.slot_ms));
-        let unended = world.cx.core().unended().filter(|_| is_between && !rounds.is_ending);
-        let unended = unended.filter(|_| rounds.begun != (0, 0) || !Bug::NewLeaderForgetsEnd.is_planted());
-        // A link of the next slot shows only that the slots' time has just been corrected.
-        if let Some(link) = unended.filter(|link| next_ms.is_none() && link.slot() != slot + 1) {
-            let number = link.number();
-            rounds.is_ending = true;
+        if let Some(number) = rounds.link_to_end(world.cx, next_ms.is_some()) {
+            rounds.ending = Some(number);
             world.cx.host.reach(Point::BeforeEnd);
             world.cx.propose(BuilderCommand::End { number });
             return 0;
         }
 
-        let is_due =
-            is_between && next_ms.is_some() && now_ms >= rounds.due_ms && !rounds.awaits_decisions(world.cx);
+        let takes_turns = rounds.contention.is_high() || rounds.rested.is_some_and(|it| it > 0);
+        let is_due = next_ms.is_some()
+            && now_ms >= rounds.due_ms
+            && rounds.is_between(world.cx)
+            && !(takes_turns && rounds.contention.is_settling(world.cx))
+            && (rounds.is_idle() || !self.next_runs_alone(rounds));
         if is_due && rounds.next.bundles.is_empty() {
             let is_new_beat = mem::replace(&mut rounds.attempted, Rounds::beat(world.cx)) != rounds.attempted;
             if world.staging.take_news() | is_new_beat {
@@ -401,23 +441,23 @@ impl Slot {
             }
         }
         let is_drafted = self.draft_next(world, rounds, is_due);
-        // What has just been drafted may be for a ledger that is too far for this slot, or that is not yet settled.
-        let is_due = is_due
-            && rounds.next_round_ms(world.cx, world.ledgers).is_some()
-            && !rounds.awaits_decisions(world.cx);
+        // What has just been drafted may be for a ledger that is too far for this slot.
+        let is_due = is_due && rounds.next_round_ms(world.cx, world.ledgers).is_some();
         if is_due && (is_drafted || rounds.next.weight >= rounds.cap()) {
             if rounds.rested.is_some() {
                 self.begin_review(world, rounds);
             } else if !rounds.next.bundles.is_empty() {
                 self.begin_round(world, rounds, false);
             }
-            if !matches!(rounds.stage, Stage::Between) {
+            if !rounds.is_between(world.cx) {
                 return 0;
             }
         }
         let (cx, (_, beat)) = (&*world.cx, Rounds::beat(world.cx));
-        let has_work =
-            !rounds.next.bundles.is_empty() || !rounds.line.is_empty() || cx.core().unended().is_some();
+        let has_work = !rounds.next.bundles.is_empty()
+            || !rounds.line.is_empty()
+            || !rounds.reading.is_empty()
+            || cx.core().unended().is_some();
         match (is_drafted, has_work) {
             (false, _) => 0,
             (_, true) => cx.uptime_at(slot, (beat + 1) * cx.round_ms().max(1)),
@@ -430,21 +470,8 @@ impl Slot {
         if rounds.next.has_missed(|ledger| rounds.is_up(&self.liveness, world.cx, world.ledgers, ledger)) {
             rounds.redraft(world.cx);
         }
-        let mut next = mem::take(&mut rounds.next);
-        let is_drafted = self.draft_round(world, rounds, &mut next, is_due);
-        rounds.next = next;
-        is_drafted
-    }
-
-    /// The same for any `draft`.
-    fn draft_round(
-        &mut self,
-        world: &mut World,
-        rounds: &mut Rounds,
-        draft: &mut Draft,
-        is_due: bool,
-    ) -> bool {
         let (World { cx, ledgers, staging }, mut line) = (world, mem::take(&mut rounds.line));
+        let mut next = mem::take(&mut rounds.next);
         let is_up = |ledger| rounds.is_up(&self.liveness, cx, ledgers, ledger);
         let cap_on = |ledger| rounds.cap_on(ledger);
         // A whole round takes bundles that are on their way, since they have until its reads are over.
@@ -453,8 +480,8 @@ impl Slot {
             ..Limits::new(cx, &is_up, (rounds.cap(), &cap_on), &self.held)
         };
         let step = if is_due { DUE_DRAFT_STEP } else { DRAFT_STEP };
-        let is_drafted = line.draft(cx, &limits, staging, (draft, is_due), step);
-        rounds.line = line;
+        let is_drafted = line.draft(cx, &limits, staging, (&mut next, is_due), step);
+        (rounds.line, rounds.next) = (line, next);
         is_drafted
     }
 
@@ -482,9 +509,15 @@ impl Slot {
     }
 
     /// Takes the answer of `ledger` to a round's read or offer.
-    pub(crate) fn round_answered(&mut self, world: &mut World, ledger: Name, response: Response) {
+    pub(crate) fn round_answered(
+        &mut self,
+        world: &mut World,
+        ledger: Name,
+        question: Question,
+        response: Response,
+    ) {
         if matches!(response, Response::Base { .. } | Response::Checked { .. }) {
-            self.note_base(world.cx, ledger);
+            self.note_base(world.cx, ledger, question);
         }
         if Bug::LinkOpenBundle.is_planted()
             && let Response::Vote { vote, covers } = &response
@@ -496,22 +529,26 @@ impl Slot {
             return;
         }
         let rounds = &mut self.rounds;
-        let Some(answered) = rounds.patience.answered(world.cx, ledger) else { return };
-        match (&mut rounds.stage, answered) {
-            (_, patience::Answered::Late { decision }) => {
+        let Some((asked_ms, answered)) = rounds.questions.answered(ledger, question) else { return };
+        rounds.patience.note_answer(world.cx, ledger, question, asked_ms);
+        match (answered, question) {
+            (Answered::Late { decision }, _) => {
                 // It may have taken the offer only after the decision had come.
                 if let Some(decision) = decision.filter(|_| matches!(response, Response::RoundVote(_))) {
                     rounds.send_decision(world.cx, world.ledgers, *decision);
                 }
             }
-            (Stage::Reading(round), _) => {
-                rounds.stragglers.note_progress(world.cx);
-                if !reading::hear(world.cx, round, ledger, response) {
-                    rounds.refused(ledger);
+            (Answered::InTime, Question::Read(_)) => {
+                let reading =
+                    rounds.reading.iter_mut().find(|it| it.question == question).expect("it awaits this");
+                let slot = reading.round.slot;
+                if !reading.hear(world.cx, ledger, response, &rounds.patience) {
+                    rounds.refused(world.cx, ledger, (slot, asked_ms));
                 }
             }
-            (Stage::Voting(_, voting), _) => voting.hear(world.cx, ledger, response),
-            (Stage::Between | Stage::Logging(..), _) => unreachable!("these stages await no ledger"),
+            (Answered::InTime, Question::Offer(number)) => {
+                rounds.open.get_mut(&number).expect("it awaits this").1.hear(world.cx, ledger, response);
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 //! own only between links, in [`Rounds::follow_mode`]. Each ledger changes at a cut of its own, so this mode says nothing
 //! about a ledger's block. Journal: journal/bugs/814-a-change-of-rounds.md.
 
-use super::{super::World, Rounds, Stage, whole::Whole};
+use super::{super::World, Rounds, whole::Whole};
 use crate::leader::Context;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -41,11 +41,11 @@ impl Rounds {
     /// Takes the mode that is wanted, once no round and no link is under way.
     pub(super) fn follow_mode(&mut self, World { cx, ledgers, .. }: &mut World) {
         let wanted = Mode::wanted(cx);
-        if wanted == self.mode || !matches!(self.stage, Stage::Between) || !cx.core().may_open() {
+        if wanted == self.mode || !self.is_idle() || !cx.core().may_open() {
             return;
         }
         self.mode = wanted;
-        self.patience.give_up_on_the_late(ledgers, u64::MAX);
+        self.questions.give_up_on_the_late(ledgers, u64::MAX);
         self.whole.cancel_passes(ledgers);
         // The present slot's blocks were cut in the old mode, and would refuse a whole link.
         self.whole = Whole::after(cx.slot());

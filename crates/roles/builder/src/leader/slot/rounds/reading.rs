@@ -1,6 +1,8 @@
 //! A round's first half: it reads its ledgers, simulates, and logs what surely succeeds.
+//!
+//! It does not wait for a late read. The bundles that need it stay *behind*, and go on as a round of their own once it comes.
 
-use std::mem;
+use std::{collections::BTreeSet, mem};
 
 use sb_group::Response;
 use sb_host::Point;
@@ -13,8 +15,9 @@ use super::{
         draft::{Draft, Lane},
         simulation::{Linked, Simulation},
     },
-    BUSY_PART, MAX_REFUSALS, Round, Rounds, Stage,
-    patience::{Patience, Question},
+    BUSY_PART, Round, Rounds,
+    patience::Patience,
+    questions::{Question, Questions},
     voting::Voting,
 };
 use crate::{
@@ -22,30 +25,49 @@ use crate::{
     leader::{Asked, Context},
 };
 
-/// Takes the answer of `ledger` to the round's read, and says whether it is of use.
-pub(super) fn hear(cx: &Context, round: &mut Round, ledger: Name, response: Response) -> bool {
-    let copy = &mut round.draft.lane(ledger).expect("it was asked in this round").copy;
-    let link = cx.core().unended().filter(|link| link.slot() == round.slot);
-    let is_good = copy.hear(round.slot, response)
-        && link.zip(copy.base()).is_none_or(|(link, base)| link.fits(ledger, base));
-    if !is_good {
-        copy.end();
+/// A round whose reads are out, or the bundles that it has left behind.
+pub(super) struct Reading {
+    pub(super) round: Round,
+    /// What its ledgers have been asked.
+    pub(super) question: Question,
+    /// The uptime until which the answers that have come wait for the others, if any have come.
+    gathers_until_ms: Option<u64>,
+}
+
+impl Reading {
+    /// Takes the answer of `ledger`, and says whether it is of use.
+    pub(super) fn hear(
+        &mut self,
+        cx: &Context,
+        ledger: Name,
+        response: Response,
+        patience: &Patience,
+    ) -> bool {
+        let Round { slot, draft, .. } = &mut self.round;
+        let copy = &mut draft.lane(ledger).expect("it was asked in this round").copy;
+        let link = cx.core().unended().filter(|link| link.slot() == *slot);
+        let is_good = copy.hear(*slot, response)
+            && link.zip(copy.base()).is_none_or(|(link, base)| link.fits(ledger, base));
+        if !is_good {
+            copy.end();
+        }
+        self.gathers_until_ms.get_or_insert_with(|| cx.host.uptime_ms() + patience.gathering_ms(cx));
+        is_good
     }
-    is_good
 }
 
 impl Round {
     /// The weight that its deadlines leave time for. A ledger with few parts gets no more time for the others' many.
-    pub(super) fn work(&self, cx: &Context, patience: &Patience) -> usize {
+    pub(super) fn work(&self, cx: &Context, questions: &Questions, question: Question) -> usize {
         let all = (self.draft.weight + self.draft.check_weight()).max(cx.core().linked_weight());
-        let awaited = self.draft.lanes.iter().filter(|it| patience.awaits(it.copy.ledger));
+        let awaited = self.draft.lanes.iter().filter(|it| questions.awaits(question, it.copy.ledger));
         // A lane's work leaves out the bundles that have rested.
         awaited.map(Lane::work).max().filter(|_| !self.has_rested).map_or(all, |own| all.min(BUSY_PART * own))
     }
 }
 
 impl Slot {
-    /// Begins a round with the next draft.
+    /// Begins a round with the next draft. Only the ledgers on which it has parts hear of it.
     pub(super) fn begin_round(&mut self, world: &mut World, rounds: &mut Rounds, is_review: bool) {
         let (slot, begun_ms) = (world.cx.slot(), world.cx.host.uptime_ms());
         let whole = rounds.is_whole().then(|| self.deadlines(world, rounds));
@@ -54,118 +76,96 @@ impl Slot {
             slot,
             draft: mem::take(&mut rounds.next),
             begun_ms,
+            is_new: true,
             is_review,
+            runs_alone: whole.is_some() || self.next_runs_alone(rounds),
             has_rested: rounds.rested.take().is_some_and(|weight| weight > 0),
             whole,
             ..Round::default()
         };
-        self.read(world, rounds, &mut round);
-        rounds.begun = Rounds::beat(world.cx);
-        let next_ms = rounds.next_round_ms(world.cx, world.ledgers).unwrap_or(world.cx.network.slot_ms);
-        rounds.due_ms = world.cx.uptime_at(slot, next_ms);
-        rounds.enter(Stage::Reading(round));
-    }
-
-    /// Asks the ledgers on which the `round` has parts about those that are new. No other ledger hears of the round.
-    fn read(&mut self, World { cx, ledgers, .. }: &mut World, rounds: &mut Rounds, round: &mut Round) {
-        round.asked_ms = cx.host.uptime_ms();
+        rounds.contention.begin(round.draft.weight);
+        rounds.tickets += 1;
+        let (World { cx, ledgers, .. }, question) = (world, Question::Read(rounds.tickets));
         // No bundle fails on the answers alone, and the true leader refuses an offer on a false base. But that would
         // cost a whole round its slot.
-        let unconfirmed = round.whole.is_none() || !cx.network.confirms_bases(round.draft.weight);
-        let waits_for_all = round.whole.is_some() || round.has_rested;
-        let left_out = if waits_for_all { Vec::new() } else { rounds.left_out(cx, &round.draft) };
-        for copy in round.draft.lanes.iter_mut().map(|lane| &mut lane.copy).filter(|it| it.has_parts()) {
-            let close_ms = round.whole.map_or(0, |it| it.extra_ms);
-            let asking =
-                Asking { slot: round.slot, close_ms, unconfirmed, linked: 0, order: &self.check_order };
-            if copy.base().is_none()
-                && (left_out.contains(&copy.ledger)
-                    || !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger))
-            {
+        let unconfirmed = whole.is_none() || !cx.network.confirms_bases(round.draft.weight);
+        let close_ms = whole.map_or(0, |it| it.extra_ms);
+        for Lane { copy, load, .. } in round.draft.lanes.iter_mut().filter(|it| it.copy.has_parts()) {
+            let asking = Asking { slot, close_ms, unconfirmed, linked: 0, order: &self.check_order };
+            // A check may have time for only the first in line, and in format 11 a ledger keeps few reads waiting.
+            let is_busy =
+                (copy.gives_verdicts || !rounds.overlaps(cx)) && rounds.questions.is_reading(copy.ledger);
+            if is_busy || !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger) {
                 copy.end();
             } else if let Some(request) = copy.ask(asking) {
-                let call = ledgers.call(cx.host, copy.ledger, request, Asked::Round);
-                rounds.patience.ask(cx, copy.ledger, Question::Read, call);
+                let call = ledgers.call(cx.host, copy.ledger, request, Asked::Round(question));
+                rounds.questions.ask(cx, (copy.ledger, question), call, load.total());
             }
         }
-        for ledger in rounds.patience.slow_ledgers(cx) {
-            rounds.shares.entry(ledger).or_default().refusals = MAX_REFUSALS;
-            round.has_slow_ledger = true;
+        rounds.begun = Rounds::beat(cx);
+        let next_ms = rounds.next_round_ms(cx, ledgers).unwrap_or(cx.network.slot_ms);
+        rounds.due_ms = cx.uptime_at(slot, next_ms);
+        rounds.reading.push(Reading { round, question, gathers_until_ms: None });
+    }
+
+    /// Goes on with all that has been read, the oldest first. Returns when to look again.
+    pub(super) fn await_reads(&mut self, world: &mut World, rounds: &mut Rounds) -> u64 {
+        let (mut wake_ms, mut at) = (u64::MAX, 0);
+        while at < rounds.reading.len() {
+            // The others stay where a simulation looks for lenders.
+            let mut reading = rounds.reading.remove(at);
+            let (until_ms, read) = match reading.round.runs_alone {
+                true => self.await_all_reads(world, rounds, &mut reading),
+                false => rounds.take_what_is_read(world, &mut reading),
+            };
+            if let Some(until_ms) = until_ms {
+                rounds.reading.insert(at, reading);
+                (wake_ms, at) = (wake_ms.min(until_ms), at + 1);
+            }
+            if let Some(round) = read {
+                world.cx.host.observe("round_read_ms", world.cx.host.uptime_ms() - round.begun_ms);
+                self.simulate_round(world, rounds, round);
+            }
         }
-        rounds.stragglers.note_progress(cx);
+        wake_ms
     }
 
-    /// Adds what has come since the `round` began, and reads for that too.
-    fn top_up(&mut self, world: &mut World, rounds: &mut Rounds, round: &mut Round) {
-        rounds.line.renew();
-        self.draft_round(world, rounds, &mut round.draft, true);
-        self.read(world, rounds, round);
-    }
-
-    /// Goes on with the round once its reads are over. Returns its next stage, and when to look again.
-    pub(super) fn await_round_reads(
+    /// For a round that runs alone. Returns when to look again if it still waits, or else the round unless it is too late.
+    fn await_all_reads(
         &mut self,
         world: &mut World,
         rounds: &mut Rounds,
-        mut round: Round,
-    ) -> (Stage, u64) {
-        if let Some(deadlines) = round.whole {
-            let until_ms = self.whole_reads_end_ms(world, rounds, &round, deadlines);
-            let has_time_gone_back = round.slot > world.cx.slot() + 1;
-            if let Some(until_ms) =
-                until_ms.filter(|&it| world.cx.host.uptime_ms() < it && !has_time_gone_back)
-            {
-                return (Stage::Reading(round), until_ms);
-            }
-            self.end_whole_reads(world.cx, &mut rounds.whole, &round.draft, &rounds.patience.stop_waiting());
-            let read_ms = world.cx.host.uptime_ms() - round.begun_ms;
-            world.cx.host.observe("round_read_ms", read_ms);
-            return (self.simulate_round(world, rounds, round), u64::MAX);
+        reading: &mut Reading,
+    ) -> (Option<u64>, Option<Round>) {
+        let (Reading { round, question, .. }, cx) = (&*reading, &*world.cx);
+        let (question, questions) = (*question, &rounds.questions);
+        let is_in_time = match round.whole {
+            Some(_) => round.slot <= cx.slot() + 1,
+            None => rounds.patience.may_be_in_time(cx, (round.slot, round.begun_ms), 0),
+        };
+        let until_ms = match round.whole {
+            Some(deadlines) => self.whole_reads_end_ms(world, rounds, reading, deadlines),
+            None => questions.awaits_any(question).then(|| {
+                let work = || round.work(cx, questions, question);
+                rounds.patience.deadline_ms(cx, (questions, question, round.begun_ms), work, || true)
+            }),
+        };
+        if is_in_time && until_ms.is_some_and(|it| cx.host.uptime_ms() < it) {
+            return (until_ms, None);
         }
-        let (cx, Draft { bundles, lanes, .. }) = (&mut *world.cx, &round.draft);
-        let is_too_late =
-            !rounds.patience.may_be_in_time(cx, round.slot, round.begun_ms) || round.slot > cx.slot() + 1;
-        if rounds.patience.awaits_any() && !is_too_late {
-            // Little is lost by giving up a read, so a bundle that is not yet drafted is reason enough.
-            let is_in_the_way = || {
-                bundles.iter().any(|it| it.is_known(lanes))
-                    || cx
-                        .core()
-                        .free_from(rounds.line.next_turn())
-                        .any(|(_, it)| !it.ledgers().iter().any(|&ledger| rounds.patience.awaits(ledger)))
-            };
-            let asked = (Question::Read, round.asked_ms);
-            let deadline_ms =
-                rounds.patience.deadline_ms(cx, asked, round.work(cx, &rounds.patience), is_in_the_way);
-            let until_ms =
-                if round.has_rested { deadline_ms } else { deadline_ms.min(rounds.go_on_ms(cx, &round)) };
-            if cx.host.uptime_ms() < until_ms {
-                return (Stage::Reading(round), until_ms);
-            }
+        let (late, round) =
+            (rounds.questions.stop_waiting(world.ledgers, question, true), mem::take(&mut reading.round));
+        if round.whole.is_some() {
+            self.end_whole_reads(world.cx, &mut rounds.whole, &round.draft, &late);
+        } else if !is_in_time {
+            rounds.give_up(world.cx, &round);
+            return (None, None);
         }
-        let late = rounds.patience.stop_waiting();
-        // One that is late for a second read has answered the first, but can be asked nothing more.
-        late.iter().for_each(|&ledger| round.draft.lane(ledger).into_iter().for_each(|it| it.copy.end()));
-        let all_answered = late.is_empty();
-        let read_ms = cx.host.uptime_ms() - round.begun_ms;
-        // A second check would not count the parts of the first.
-        let may_grow =
-            all_answered && !is_too_late && round.asked_ms == round.begun_ms && !round.draft.has_checks();
-        if may_grow && rounds.patience.is_worth_another_read(cx, read_ms) {
-            self.top_up(world, rounds, &mut round);
-            return (Stage::Reading(round), 0);
-        }
-        cx.host.observe("round_read_ms", read_ms);
-        if is_too_late {
-            rounds.give_up(cx, &round);
-            return (Stage::Between, u64::MAX);
-        }
-        rounds.stragglers.count(&round.draft);
-        (self.simulate_round(world, rounds, round), u64::MAX)
+        (None, Some(round))
     }
 
-    /// Returns the next stage.
-    fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) -> Stage {
+    /// Logs what surely succeeds of the `round`.
+    fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) {
         let Round { slot, draft, whole, .. } = &mut round;
         let leave = self.leave(world, *slot);
         let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, &leave);
@@ -185,44 +185,111 @@ impl Slot {
             rounds.shares.entry(lane.copy.ledger).or_default().weight += lane.load.total();
         }
         self.end_checks(world, draft, u64::MAX, rounds.line.next_turn());
+        if simulation.rest(draft).next().is_some() && !rounds.next.bundles.is_empty() {
+            rounds.redraft(world.cx);
+        }
         self.sort_the_rest(world, rounds, &round, &mut simulation);
         if round.whole.is_some() {
             self.end_whole_simulation(world, &mut rounds.whole, &round.draft, &simulation);
         }
         rounds.line.renew();
-        if !has_linked {
-            return Stage::Between;
+        if has_linked {
+            round.proposed_ms = world.cx.host.uptime_ms();
+            rounds.logging.push_back(round);
         }
-        let checked = round.draft.lanes.iter().filter(|it| it.is_used && it.copy.gives_verdicts);
-        rounds.last_checked = checked.map(|it| it.copy.ledger).collect();
-        round.proposed_ms = world.cx.host.uptime_ms();
-        Stage::Logging(round)
     }
 
-    /// The round's entry has been applied.
-    pub(crate) fn round_logged(&mut self, world: &mut World) {
+    /// The entry of the first round in line has been applied, and has opened the one with this `number`, if any.
+    pub(crate) fn round_logged(&mut self, world: &mut World, number: Option<u64>) {
         let rounds = &mut self.rounds;
-        let Stage::Logging(round) = mem::take(&mut rounds.stage) else {
-            unreachable!("a leader logs one round at a time");
-        };
-        // Its bundles may have been cancelled, or rounds may have been switched off.
+        let round = rounds.logging.pop_front().expect("this leader has proposed it");
+        let logged = number.and_then(|number| world.cx.core().recent(number));
+        let offered = BTreeSet::from_iter(logged.into_iter().flat_map(Link::awaited_ledgers));
         if round.whole.is_some() {
-            let offered =
-                Vec::from_iter(world.cx.core().undecided().into_iter().flat_map(Link::awaited_ledgers));
-            rounds.whole.pass(world, |ledger| offered.binary_search(&ledger).is_ok());
+            rounds.whole.pass(world, |ledger| offered.contains(&ledger));
         }
         let cx = &mut *world.cx;
-        let Some(number) = cx.core().undecided().map(|it| it.number) else {
-            return rounds.give_up(cx, &round);
-        };
+        // Its bundles may have been cancelled, or rounds may have been switched off.
+        let Some(number) = number else { return rounds.give_up(cx, &round) };
         let is_first = split_round_number(number).is_none_or(|(_, index)| index == 0);
         cx.host.reach(if is_first { Point::AfterOpen } else { Point::AfterBatch });
-        let voting = Voting::new(cx, number, Some(round.proposed_ms));
-        rounds.enter(Stage::Voting(round, voting));
+        if round.is_new && rounds.overlaps(cx) {
+            rounds.length.note(cx.host.uptime_ms() - round.begun_ms);
+        }
+        let slow = rounds.patience.slow_voters(cx, offered.iter().copied());
+        // What was left behind for a slow ledger is all that ledger's, so nobody can settle any of it soon.
+        if round.whole.is_none() && (round.is_new || slow.is_empty()) {
+            let within_ms = 2 * (rounds.patience.young_ms(cx) + rounds.patience.commit_ms());
+            rounds.contention.expect(
+                cx,
+                number,
+                offered.into_iter().filter(|it| !slow.contains(it)).collect(),
+                within_ms,
+            );
+        }
+        let voting = Voting::new(cx, number, Some(round.proposed_ms), slow);
+        rounds.open.insert(number, (round, voting));
     }
 }
 
 impl Rounds {
+    /// Takes out of the `reading` the bundles that are to be simulated now, as a round. Returns when to look again if any
+    /// are left behind, and that round if there is one.
+    fn take_what_is_read(
+        &mut self,
+        World { cx, ledgers, .. }: &mut World,
+        Reading { round, question, gathers_until_ms }: &mut Reading,
+    ) -> (Option<u64>, Option<Round>) {
+        let (now_ms, question, start) = (cx.host.uptime_ms(), *question, (round.slot, round.begun_ms));
+        if !self.patience.may_be_in_time(cx, start, 0) {
+            let is_silent = now_ms > round.begun_ms + cx.network.slot_ms * 3 / 4;
+            let silent = self.questions.stop_waiting(ledgers, question, is_silent);
+            // Those of a silent ledger cannot be linked, but what their other ledgers have shown may fail them.
+            let is_silent = Vec::from_iter(
+                round.draft.lanes.iter().map(|it| is_silent && silent.contains(&it.copy.ledger)),
+            );
+            let draft = round.draft.split_off(&is_silent);
+            self.give_up(cx, round);
+            return (
+                None,
+                (!draft.bundles.is_empty()).then_some(Round { draft, is_review: false, ..*round }),
+            );
+        }
+        let awaits_any = self.questions.awaits_any(question);
+        if awaits_any {
+            let Some(until_ms) = *gathers_until_ms else {
+                let new_until_ms = round.is_new.then(|| round.begun_ms + self.patience.gathering_ms(cx));
+                let new_until_ms = new_until_ms.filter(|&it| now_ms < it);
+                round.is_new = new_until_ms.is_some();
+                return (Some(new_until_ms.unwrap_or(u64::MAX)), None);
+            };
+            let may_come = |ledger| round.begun_ms + self.patience.steady_read_ms(cx, ledger) <= until_ms;
+            if now_ms < until_ms && self.questions.awaited(question).any(may_come) {
+                return (Some(until_ms), None);
+            }
+        }
+        if !self.may_log(cx) {
+            return (Some(u64::MAX), None);
+        }
+        let is_awaited = |it: &Lane| self.questions.awaits(question, it.copy.ledger);
+        let is_awaited = Vec::from_iter(round.draft.lanes.iter().map(is_awaited));
+        let (is_new, behind_ms) = (mem::take(&mut round.is_new), awaits_any.then_some(u64::MAX));
+        *gathers_until_ms = None;
+        if awaits_any && round.draft.bundles.iter().all(|it| it.is_on(&is_awaited)) {
+            return (behind_ms, None);
+        }
+        let behind = if awaits_any { round.draft.split_off(&is_awaited) } else { Draft::default() };
+        let (draft, is_review) = (mem::replace(&mut round.draft, behind), mem::take(&mut round.is_review));
+        let read = Round { draft, is_new, is_review, ..*round };
+        let live = read.draft.lanes.iter().filter(|it| it.copy.is_live());
+        let away_ms = live.filter(|_| !is_new).map(|it| ledgers.least_delay_ms(it.copy.ledger)).max();
+        if !self.patience.may_be_in_time(cx, start, away_ms.unwrap_or(0)) {
+            self.give_up(cx, &read);
+            return (behind_ms, None);
+        }
+        (behind_ms, Some(read))
+    }
+
     /// Has all bundles of a `round` that has come to nothing be tried again.
     fn give_up(&mut self, cx: &Context, round: &Round) {
         self.redraft(cx);

@@ -1,15 +1,15 @@
 //! A round's second half: it is offered, its votes are logged, and its ledgers get the decisions.
 
-use std::{cmp::Reverse, mem};
+use std::{cmp::Reverse, collections::BTreeMap, mem};
 
 use sb_group::{BUNDLE_LOG, Request, Response, SLOT_LOG};
 use sb_host::Point;
-use sb_protocol::{Certificate, LinkAt, Name, RoundVote, Veto, sabotage::Bug, split_round_number};
+use sb_protocol::{BundleId, Certificate, LinkAt, Name, RoundVote, Veto, sabotage::Bug, split_round_number};
 
 use super::{
     super::{Slot, World, votes::take_turns},
-    Round, Rounds, Stage,
-    patience::Question,
+    Round, Rounds,
+    questions::Question,
 };
 use crate::{
     BuilderCommand, CheckedVote, Offer,
@@ -43,22 +43,27 @@ pub(super) struct Voting {
     /// Those that are not yet in the log, and the uptime at which the first came.
     answers: Vec<Answer>,
     first_answer_ms: u64,
-    /// Whether some bundle has been void, and has kept its turn.
-    any_kept_turn: bool,
+    /// Its ledgers that keep taking longer to vote than the others. Nothing but their own bundles waits for them.
+    slow: Vec<Name>,
+    /// How many parts each ledger's last instalment has decided, and whether an entry has decided more since.
+    instalments: BTreeMap<Name, usize>,
+    has_news: bool,
     /// Whether every ledger so far has accepted all its parts.
     is_unanimous: bool,
 }
 
 impl Voting {
-    /// For the open round, which is in the present state.
-    pub(super) fn new(cx: &Context, number: u64, proposed_ms: Option<u64>) -> Self {
+    /// For an open round, which is in the present state.
+    pub(super) fn new(cx: &Context, number: u64, proposed_ms: Option<u64>, slow: Vec<Name>) -> Self {
         let wait = Wait::NotBegun { index: cx.applied_index(), proposed_ms };
         Self {
             number,
             wait,
             answers: Vec::new(),
             first_answer_ms: 0,
-            any_kept_turn: false,
+            slow,
+            instalments: BTreeMap::new(),
+            has_news: proposed_ms.is_none(),
             is_unanimous: true,
         }
     }
@@ -90,10 +95,26 @@ impl Voting {
             self.first_answer_ms = cx.host.uptime_ms();
         }
     }
+
+    /// Has what is decided so far signed for each ledger that has voted, and waits for a peer with its other parts.
+    fn propose_instalments(&mut self, cx: &mut Context) {
+        self.has_news = false;
+        let round = cx.core().recent(self.number).expect("the round is open");
+        let awaited = Vec::from_iter(round.awaited_ledgers());
+        let has_more = |&(ledger, _): &(Name, LinkAt)| {
+            let decided = round.decided_parts(ledger);
+            !awaited.contains(&ledger)
+                && decided < round.parts_of(ledger).len()
+                && self.instalments.insert(ledger, decided).unwrap_or(0) < decided
+        };
+        for (ledger, link) in Vec::from_iter(round.ledgers().filter(has_more)) {
+            cx.propose(BuilderCommand::Certify { ledger, link });
+        }
+    }
 }
 
 impl Rounds {
-    /// Offers the open round to the ledgers whose votes could still decide something.
+    /// Offers an open round to the ledgers whose votes could still decide something.
     fn offer(&mut self, World { cx, ledgers, .. }: &mut World, number: u64) {
         let mut offers = Vec::from_iter(cx.core().recent(number).expect("the round is open").offers());
         // The largest takes longest to run.
@@ -104,13 +125,14 @@ impl Rounds {
             for id in &parts {
                 tracing::debug!(target: BUNDLE_LOG, %id, %ledger, link, round, "offered");
             }
+            let weight = parts.len();
             let request = match round {
                 Some(_) => Request::Round { number, base, parts, chained },
                 // A ledger skips the batches that it has had from an earlier release's leader.
                 None => Request::Offer { number, base, first: 0, parts, chained, last: true },
             };
-            let call = ledgers.call(cx.host, ledger, request, Asked::Round);
-            self.patience.ask(cx, ledger, Question::Offer, call);
+            let call = ledgers.call(cx.host, ledger, request, Asked::Round(Question::Offer(number)));
+            self.questions.ask(cx, (ledger, Question::Offer(number)), call, weight);
             if count == half {
                 cx.host.reach(Point::MidOffer);
             }
@@ -118,17 +140,18 @@ impl Rounds {
     }
 
     /// Sends a `decision` once the present state is confirmed. If it never arrives, the link's end brings it.
-    pub(super) fn send_decision(&mut self, cx: &mut Context, ledgers: &mut Ledgers, decision: Certificate) {
+    pub(crate) fn send_decision(&mut self, cx: &mut Context, ledgers: &mut Ledgers, decision: Certificate) {
         self.decided_index = cx.applied_index();
+        let asked = Asked::Decision(decision.link.number);
         let settle = (decision.ledger, Request::Settle(decision));
-        let call = ledgers.call_once_confirmed(cx.host, self.decided_index, settle, Asked::Decision);
+        let call = ledgers.call_once_confirmed(cx.host, self.decided_index, settle, asked);
         self.decisions.add(cx, ledgers, call);
     }
 
     /// Whether the next draft has a bundle that the awaited ledgers have no part in.
-    fn has_others_waiting(&self) -> bool {
+    fn has_others_waiting(&self, question: Question) -> bool {
         let is_awaited =
-            Vec::from_iter(self.next.lanes.iter().map(|it| self.patience.awaits(it.copy.ledger)));
+            Vec::from_iter(self.next.lanes.iter().map(|it| self.questions.awaits(question, it.copy.ledger)));
         self.next.bundles.iter().any(|it| !it.is_on(&is_awaited))
     }
 }
@@ -154,30 +177,54 @@ impl Slot {
             voting.wait = Wait::Since(now_ms);
         }
         let Wait::Since(offered_ms) = voting.wait else { return u64::MAX };
-        let (cx, patience) = (&*world.cx, &rounds.patience);
-        let weight = round.work(cx, patience);
+        let (cx, Rounds { patience, questions, .. }, question) =
+            (&*world.cx, &*rounds, Question::Offer(number));
+        let (asked, work) = ((questions, question, offered_ms), || round.work(cx, questions, question));
         let until_ms = match round.whole {
-            _ if !patience.awaits_any() => 0,
+            _ if !questions.awaits_any(question) => 0,
             Some(_) if Bug::LinkOpenBundle.is_planted() => u64::MAX,
             Some(deadlines) => deadlines.votes_end_ms(cx, round.slot, offered_ms),
-            None => patience
-                .deadline_ms(cx, (Question::Offer, offered_ms), weight, || rounds.has_others_waiting()),
+            None if rounds.overlaps(cx) && !round.runs_alone && !self.next_runs_alone(rounds) => {
+                patience.overlapping_deadline_ms(cx, asked, work)
+            }
+            None => patience.deadline_ms(cx, asked, work, || rounds.has_others_waiting(question)),
         };
-        let log_at_ms = voting.first_answer_ms + cx.network.timing().straggler_ms;
-        if !voting.answers.is_empty() && now_ms >= log_at_ms.min(until_ms) {
-            self.log_round_votes(world, rounds, round, voting);
+        let awaits_only_slow =
+            round.whole.is_none() && questions.awaited(question).all(|it| voting.slow.contains(&it));
+        let mut wake_ms = until_ms;
+        if voting.has_news && rounds.overlaps(cx) && until_ms > now_ms {
+            let due_ms =
+                offered_ms + cx.network.round_timing(cx.round_ms()).vote_ms + 2 * patience.commit_ms();
+            // Votes that have yet to be applied would soon need another.
+            let is_complete = || {
+                let logged = cx.core().recent(number).expect("the round is open");
+                logged.awaited_ledgers().all(|it| voting.slow.contains(&it))
+            };
+            if now_ms >= due_ms || awaits_only_slow && is_complete() {
+                voting.propose_instalments(world.cx);
+            } else {
+                wake_ms = wake_ms.min(due_ms);
+            }
+        }
+        if !voting.answers.is_empty() {
+            let share_ms = if awaits_only_slow { 0 } else { world.cx.network.timing().straggler_ms };
+            let log_at_ms = until_ms.min(voting.first_answer_ms + share_ms);
+            if now_ms >= log_at_ms {
+                self.log_round_votes(world, rounds, (round, offered_ms), voting);
+            } else {
+                wake_ms = wake_ms.min(log_at_ms);
+            }
         }
         if now_ms < until_ms {
-            return if voting.answers.is_empty() { until_ms } else { log_at_ms.min(until_ms) };
+            return wake_ms;
         }
         voting.wait = Wait::Over;
-        rounds.length.note(now_ms - round.begun_ms);
-        if round.has_slow_ledger {
-            rounds.slow_rest_until_ms = now_ms + (now_ms - round.begun_ms);
+        if !rounds.overlaps(world.cx) {
+            rounds.length.note(now_ms - round.begun_ms);
         }
         rounds.patience.note_votes_proposed(world.cx);
         world.cx.host.observe("round_voted_ms", now_ms - offered_ms);
-        let late = rounds.patience.stop_waiting();
+        let late = rounds.questions.stop_waiting(world.ledgers, question, true);
         // An earlier release's leader may have told outcomes, and left their booking to a later entry.
         if !late.is_empty() || world.cx.core().has_unbooked() {
             voting.is_unanimous = false;
@@ -198,7 +245,7 @@ impl Slot {
         &mut self,
         world: &mut World,
         rounds: &mut Rounds,
-        round: &Round,
+        (round, offered_ms): (&Round, u64),
         voting: &mut Voting,
     ) {
         let (mut answers, number) = (mem::take(&mut voting.answers), voting.number);
@@ -220,7 +267,7 @@ impl Slot {
                 if round.whole.is_some() {
                     self.whole_missed(world.cx, &mut rounds.whole, ledger, parts);
                 } else if round.slot == rounds.slot {
-                    rounds.refused(ledger);
+                    rounds.refused(world.cx, ledger, (round.slot, offered_ms));
                     rounds.shares.entry(ledger).or_default().offered += parts;
                 }
                 continue;
@@ -243,53 +290,48 @@ impl Slot {
             for (id, _) in vetoed.into_iter().filter(|&(_, veto)| veto == Veto::NotNow) {
                 share.decided -= 1;
                 rounds.line.note_put_off(id, ledger);
+                rounds.contention.note_retried(1);
             }
         }
     }
 
-    /// An entry has decided bundles of the open round, and all of them on the `settled` ledgers.
+    /// An entry has decided bundles of the round with this `number`, and all of them on the `settled` ledgers. Some
+    /// void ones may have `kept_turns`.
     pub(crate) fn round_decided(
         &mut self,
         world: &mut World,
+        number: u64,
         settled: &[(Name, LinkAt)],
-        any_kept_turn: bool,
+        kept_turns: &[BundleId],
     ) {
         let (World { cx, ledgers, .. }, rounds) = (&mut *world, &mut self.rounds);
-        let ((Some((_, voting)), _) | (_, Stage::Voting(_, voting))) =
-            (&mut rounds.deciding, &mut rounds.stage)
-        else {
-            return;
-        };
-        voting.any_kept_turn |= any_kept_turn;
-        let (number, any_kept_turn) = (voting.number, voting.any_kept_turn);
+        let Some((_, voting)) = rounds.open.get_mut(&number) else { return };
+        voting.has_news = true;
+        let is_decided = cx.core().open_round(number).is_none();
+        if is_decided {
+            // A ledger may still be awaited, if the others' vetoes have decided all its parts.
+            rounds.questions.stop_waiting(ledgers, Question::Offer(number), false);
+        }
         // A whole link's certificates are its decisions.
         for &(ledger, _) in settled.iter().filter(|_| split_round_number(number).is_some()) {
             let decision = cx.core().recent(number).and_then(|round| round.certificate(ledger));
             let decision = decision.expect("the entry has signed it");
-            rounds.patience.keep_for_late_vote(&decision);
+            rounds.questions.keep_for_late_vote(&decision);
             rounds.send_decision(cx, ledgers, decision);
         }
-        if cx.core().undecided().is_some_and(|it| it.number == number) {
+        if !kept_turns.is_empty() {
+            rounds.contention.note_retried(kept_turns.len());
+            rounds.redraft(cx);
+            kept_turns.iter().for_each(|id| rounds.line.retry(cx, id));
+        }
+        if !is_decided {
             return;
         }
 
-        let (round, _) = rounds.deciding.take().unwrap_or_else(|| {
-            let Stage::Voting(round, voting) = mem::take(&mut rounds.stage) else {
-                unreachable!("it was just that")
-            };
-            // A ledger may still be awaited, if the others' vetoes have decided all its parts.
-            rounds.enter(Stage::Between);
-            (round, voting)
-        });
-        if any_kept_turn {
-            rounds.is_contended = true;
-            rounds.redraft(cx);
-            let decided = cx.core().recent(number).expect("the last round is kept");
-            (0..decided.size() as u32).for_each(|place| rounds.line.retry(cx, &decided.id(place)));
-        }
+        let (round, _) = rounds.open.remove(&number).expect("it was just there");
         let took_ms = cx.host.uptime_ms() - round.begun_ms;
         let (since_ms, weight, pending) = (cx.since_ms(round.slot), round.draft.weight, cx.core().weight());
-        tracing::debug!(target: SLOT_LOG, since_ms, took_ms, weight, pending, any_kept_turn, "decided a round");
+        tracing::debug!(target: SLOT_LOG, since_ms, took_ms, weight, pending, "decided a round");
         cx.host.observe("round_ms", took_ms);
         cx.host.reach(Point::AfterDecide);
         if round.is_review {

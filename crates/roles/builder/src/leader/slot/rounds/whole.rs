@@ -24,7 +24,9 @@ use super::{
         simulation::Simulation,
     },
     MAX_BLOCK_WEIGHT, Round, Rounds,
-    patience::{Question, WEIGHT_PER_MS},
+    patience::WEIGHT_PER_MS,
+    questions::Question,
+    reading::Reading,
 };
 use crate::leader::{Asked, Context, Ledgers};
 
@@ -187,12 +189,12 @@ impl Slot {
         rounds.whole = Whole { slot, waiting, read_ms, caps, ..Whole::default() };
         if may_begin {
             self.cancel_looks(world.ledgers);
-            rounds.patience.give_up_on_the_late(world.ledgers, u64::MAX);
+            rounds.questions.give_up_on_the_late(world.ledgers, u64::MAX);
             self.begin_review(world, rounds);
             rounds.review_at_ms = 0;
         }
-        let Rounds { whole, patience, .. } = rounds;
-        whole.pass(world, |ledger| may_begin && patience.awaits(ledger));
+        let Rounds { whole, questions, .. } = rounds;
+        whole.pass(world, |ledger| may_begin && questions.is_reading(ledger));
         0
     }
 
@@ -211,40 +213,43 @@ impl Slot {
         let stretched_ms = (2 * rounds.whole.read_ms).min(SLOW_FACTOR * work_ms).min(MAX_SLOW_MS);
         let load_ms = work_ms.max(stretched_ms) + (singles / SINGLES_PER_MS).min(MAX_SINGLES_MS);
         // A base waits for a commit, as the link and the votes then do. The usual deadlines leave room for quick ones only.
-        let base_ms = rounds.patience.usual_ms(cx, Question::Read, false);
+        let base_ms = rounds.patience.usual_read_ms(cx);
         let slow_ms = if 2 * base_ms > cx.network.timing().read_ms { 2 * base_ms } else { 0 };
         Deadlines::new(cx, load_ms.max(slow_ms))
     }
 
     /// Learns that `ledger` has shown its base, whether or not the round has waited for that.
-    pub(super) fn note_base(&mut self, cx: &Context, ledger: Name) {
-        let Rounds { whole, patience, .. } = &mut self.rounds;
+    pub(super) fn note_base(&mut self, cx: &Context, ledger: Name, question: Question) {
+        let Rounds { whole, questions, .. } = &mut self.rounds;
         let Some(Deadlines { timing, .. }) = whole.deadlines else { return };
         let since_ms = cx.since_ms(whole.slot);
         if since_ms < timing.last_read_ms {
             self.liveness.read_in_time(ledger);
         }
-        whole.late_readers.extend((since_ms > timing.read_ms && patience.awaits(ledger)).then_some(ledger));
+        whole
+            .late_readers
+            .extend((since_ms > timing.read_ms && questions.awaits(question, ledger)).then_some(ledger));
     }
 
     /// The uptime until which the whole `round` goes on waiting for its reads, if it lacks anything.
     pub(super) fn whole_reads_end_ms(
         &self,
         World { cx, ledgers, staging }: &World,
-        Rounds { whole, patience, .. }: &mut Rounds,
-        Round { slot, draft, .. }: &Round,
+        Rounds { whole, questions, .. }: &mut Rounds,
+        Reading { round: Round { slot, draft, .. }, question, .. }: &Reading,
         Deadlines { timing, .. }: Deadlines,
     ) -> Option<u64> {
         if self.liveness.has_just_met(cx) {
             whole.staged_through.get_or_insert(0);
         }
-        if !patience.awaits_any() {
+        if !questions.awaits_any(*question) {
             let through = whole.staged_through.as_mut()?;
             let is_awaited = |it: &Drafted| it.is_known(&draft.lanes) && staging.is_on_its_way(&it.id);
             *through += draft.bundles[*through..].iter().position(is_awaited)?;
         }
         let has_hope = || {
-            !patience.awaits_any() || patience.awaited().any(|it| self.liveness.has_hope_for(cx, ledgers, it))
+            !questions.awaits_any(*question)
+                || questions.awaited(*question).any(|it| self.liveness.has_hope_for(cx, ledgers, it))
         };
         let is_patient = cx.since_ms(*slot) >= timing.read_ms && has_hope();
         let extra_ms = if is_patient { self.liveness.catching_up_ms(cx) } else { 0 };
