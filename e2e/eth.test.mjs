@@ -8,7 +8,7 @@ import { checker, network } from './eth/ledger.mjs'
 import { libraries } from './eth/libraries.mjs'
 import { listenAtOneGateway, listenBehindProxy, listenThroughLostAnswer, pollFilterThroughRestarts, pollOtherFilters } from './eth/listeners.mjs'
 import { beginListeningInOutage, listenFromEarlierBlock, pollAtTwoGatewaysAtOnce, pollInOverfullBatch } from './eth/listeners.mjs'
-import { payAtOnce, payThroughOutage, payTwice, payWhilePaying, readReceiptThroughFreeze } from './eth/payments.mjs'
+import { payAfterTopUp, payAtOnce, payThroughOutage, payTwice, payWhilePaying, payWithOneNonce, readReceiptThroughFreeze } from './eth/payments.mjs'
 import { methods } from './eth/methods.mjs'
 import { listenThroughOutage } from './eth/subscriptions.mjs'
 import { knownIssue } from './known-issue.mjs'
@@ -23,6 +23,8 @@ describe('an EVM ledger', { concurrency: true }, () => {
   test('two equal payments in a row with the defaults of ethers both arrive', payTwice)
   test('a payment that begins while an equal one waits for its cut arrives too', payWhilePaying)
   test('of two equal payments at the same moment, only one that arrives is confirmed', payAtOnce)
+  test('of two equal payments with one nonce, the later is told that it has not arrived', payWithOneNonce)
+  test('a payment that has failed for lack of ether never lands, and can be made anew', payAfterTopUp)
   test('ethers and viem hear each event once over HTTP', listenAtOneGateway)
   test('ethers and viem hear each event once behind a proxy with several gateways', listenBehindProxy)
   knownIssue('ethers hears each event though an answer is lost', /^ethers has heard/, listenThroughLostAnswer)

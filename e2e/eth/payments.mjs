@@ -5,7 +5,7 @@ import { setTimeout as sleep } from 'node:timers/promises'
 import { ethers } from 'ethers'
 import { http } from 'viem'
 import { replicasOf } from '../network.mjs'
-import { post } from './checker.mjs'
+import { post, postPatiently } from './checker.mjs'
 import { DIRECT_URL, LEDGER, URL, call, freshAccount, freshClient, freshKey, network, request, sign, stranger } from './ledger.mjs'
 
 export async function payTwice(t) {
@@ -51,8 +51,42 @@ export async function payAtOnce(t) {
     const outcomes = await Promise.allSettled([pay(), pay()])
     const errors = outcomes.filter((it) => it.status === 'rejected').map((it) => it.reason.message)
     assert.equal((await balance()) - before, 2 - errors.length, 'each confirmed payment has arrived')
-    assert.ok(errors.length < 2 && errors.every((it) => /another call has just landed these same bytes, as 0x\w{64}/.test(it)), errors.join())
+    assert.ok(errors.length < 2 && errors.every((it) => /nonce too low|another call has just landed these same bytes, as 0x\w{64}/.test(it)), errors.join())
   }
+}
+
+/** Two processes of one shop have taken the same nonce. The second sends only once the first has its hash. */
+export async function payWithOneNonce(t) {
+  const provider = new ethers.JsonRpcProvider(DIRECT_URL, undefined, { cacheTimeout: -1 })
+  t.after(() => provider.destroy())
+  const [wallet, client, payment] = [new ethers.Wallet(freshKey(), provider), freshClient(http(DIRECT_URL)), { to: stranger(), value: 1n }]
+  const signers = [
+    async () => wallet.signTransaction(await wallet.populateTransaction(payment)),
+    async () => client.signTransaction(await client.prepareTransactionRequest(payment)),
+  ]
+  for (const signPayment of signers) {
+    // Two estimates are equal in one case of 512.
+    const [first, ...later] = [await signPayment(), await signPayment(), await signPayment(), await signPayment()]
+    const second = later.find((it) => it !== first)
+    assert.ok(second, 'equal payments have the same bytes')
+    await call('eth_sendRawTransaction', first)
+    const { error } = await postPatiently(DIRECT_URL, request('eth_sendRawTransaction', [second]))
+    assert.match(error.message, /nonce too low/)
+  }
+  assert.equal(Number(await call('eth_getBalance', payment.to, 'latest')), signers.length)
+}
+
+/** A payment fails for lack of ether. Once that has come, its bytes still fail, and ethers makes the same payment anew. */
+export async function payAfterTopUp(t) {
+  const provider = new ethers.JsonRpcProvider(URL, undefined, { cacheTimeout: -1 })
+  t.after(() => provider.destroy())
+  const [wallet, payment] = [ethers.Wallet.createRandom(provider), { to: stranger(), value: 1n }]
+  const raw = await wallet.signTransaction(await wallet.populateTransaction({ ...payment, gasLimit: 21_000 }))
+  await assert.rejects(provider.broadcastTransaction(raw), { code: 'INSUFFICIENT_FUNDS' })
+  await new ethers.Wallet(freshKey(), provider).sendTransaction({ to: wallet.address, value: 10n ** 17n })
+  await assert.rejects(provider.broadcastTransaction(raw), { code: 'INSUFFICIENT_FUNDS' })
+  await wallet.sendTransaction(payment)
+  assert.equal(Number(await call('eth_getBalance', payment.to, 'latest')), 1)
 }
 
 export async function payThroughOutage(t) {

@@ -4,7 +4,7 @@
 //! so a token gets its number only then, and a void part costs those after it nothing.
 //!
 //! [`Evm`] makes all the decisions. It reads the settled state from a [`World`], and returns the [`Changes`] to it.
-//! Its caller stores those, the [`Reverts`], and the [`Held`] of each open part. `docs/internals/evm.md` gives the rules.
+//! Its caller stores those, the [`Failures`], and the [`Held`] of each open part. `docs/internals/evm.md` gives the rules.
 //!
 //! | folder | job |
 //! | --- | --- |
@@ -19,8 +19,8 @@ mod outcome;
 mod world;
 
 pub use evm::{
-    Config, Decided, Evm, Held, Landed, MAX_REVERTS, MAX_REVERTS_PER_SENDER, Owed, Reading, Reverts, Settled,
-    SpentFuel,
+    Config, Decided, Evm, Failures, Held, Landed, MAX_FAILURES_PER_SENDER, MAX_OTHER_FAILURES, MAX_REVERTS,
+    OtherFailures, Owed, Reading, Reverts, Settled, SpentFuel,
 };
 pub use guards::{
     claims::{Claim, Claims, Column, KeyOp},

@@ -41,6 +41,8 @@ pub enum Fault {
     Reverted(Bytes),
     #[error("these very bytes have reverted before, so they can never land")]
     RevertedBefore,
+    #[error("these very bytes have failed before, so they can never land")]
+    FailedBefore(Reason),
     #[error("{0}")]
     Halted(String),
     #[error("the token's transfer did not return true")]
@@ -101,6 +103,7 @@ impl Fault {
                     Reason::Reverted
                 }
             }
+            Self::FailedBefore(reason) => *reason,
             Self::InsufficientFunds => Reason::InsufficientFunds,
             Self::NonceTooLow { .. } => Reason::AlreadyExists,
             Self::NonceTooHigh { .. } | Self::Invalid(_) | Self::Panicked => Reason::RuleBroken,

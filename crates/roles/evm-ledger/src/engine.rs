@@ -5,7 +5,7 @@ use std::sync::Arc;
 use alloy_consensus::Transaction;
 use alloy_primitives::{B256, KECCAK256_EMPTY};
 use sb_eth::{BlockTime, RawTransaction, chain_id, to_eth};
-use sb_evm::{Config, Decided, Evm, MAX_WEIGHT_PER_BLOCK, Settled, Verdict, World};
+use sb_evm::{Config, Decided, Evm, Failures, MAX_WEIGHT_PER_BLOCK, Settled, Verdict, World};
 use sb_execution::{CellView, Key, Range, View};
 use sb_group::Change;
 use sb_ledger::engine::{
@@ -63,6 +63,7 @@ impl EngineKind for Setup {
             undo: None,
             is_time_stale: false,
             reverts: Default::default(),
+            other_failures: Default::default(),
             spent: Default::default(),
             cursors: Default::default(),
         };
@@ -97,6 +98,7 @@ impl Setup {
             low_nonces_from,
             is_time_stale,
             reverts,
+            other_failures: others,
             spent,
             cursors,
             ..
@@ -114,8 +116,13 @@ impl Setup {
         let blocks = Blocks::open(store, tip, latest, trie, self.workers.clone())?;
         Ok(Box::new(EvmEngine {
             links: Links::restore(links, owed, &config),
-            evm: Evm::restore(config, &Present { state: &state, blocks: &blocks }, held, reverts)
-                .with_spent(spent),
+            evm: Evm::restore(
+                config,
+                &Present { state: &state, blocks: &blocks },
+                held,
+                Failures { reverts, others },
+            )
+            .with_spent(spent),
             state,
             blocks,
             cursors: Cursors::new(cursors),
@@ -269,7 +276,8 @@ impl Engine for EvmEngine {
             low_nonces_from,
             undo,
             is_time_stale,
-            reverts: self.evm.reverts().clone(),
+            reverts: self.evm.failures().reverts.clone(),
+            other_failures: self.evm.failures().others.clone(),
             spent: self.evm.spent(),
             cursors: self.cursors.logged.clone(),
         };

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use alloy_primitives::{B256, KECCAK256_EMPTY, U256};
 use bytes::Bytes;
 use sb_eth::{BlockTime, Executed, Settings};
-use sb_evm::{Account, Code, Held, Owed, Reverts, SpentFuel};
+use sb_evm::{Account, Code, Held, OtherFailures, Owed, Reverts, SpentFuel};
 use sb_protocol::{BundleId, LinkAt, format::since, wire};
 use sb_store::{StreamId, Value};
 use serde::{Deserialize, Serialize};
@@ -34,14 +34,20 @@ pub(crate) struct Checkpoint {
     /// From format 12. They follow the latest block, if there are any.
     #[serde(skip)]
     pub(crate) cursors: Logged,
+    /// From format 12. They follow the cursors, if there are any.
+    #[serde(skip)]
+    pub(crate) other_failures: OtherFailures,
 }
 
 impl Checkpoint {
     pub(crate) fn encode(&self, latest: &HashedBlock, format: u16) -> Vec<u8> {
         if format >= since::VERSIONED_HEADS {
             let mut bytes = wire::encode(&wire::versioned(format, (self, latest)));
-            if !self.cursors.is_empty() {
+            if !(self.cursors.is_empty() && self.other_failures.is_empty()) {
                 wire::encode_onto(&mut bytes, &self.cursors);
+            }
+            if !self.other_failures.is_empty() {
+                wire::encode_onto(&mut bytes, &self.other_failures);
             }
             return bytes;
         }
@@ -61,7 +67,8 @@ impl Checkpoint {
             return Self::decode_unversioned(bytes);
         }
         let (checkpoint, latest) = wire::take(&mut bytes)?;
-        Ok((Self { cursors: wire::decode_or_default(bytes)?, ..checkpoint }, latest))
+        let cursors = wire::take_or_default(&mut bytes)?;
+        Ok((Self { cursors, other_failures: wire::decode_or_default(bytes)?, ..checkpoint }, latest))
     }
 
     /// Format 10 added fields at the end, each only where it was needed.
@@ -79,6 +86,7 @@ impl Checkpoint {
                 low_nonces_from: None,
                 spent: SpentFuel::default(),
                 cursors: Logged::default(),
+                other_failures: OtherFailures::default(),
             },
             latest,
         ))

@@ -1,19 +1,21 @@
 //! The one type that decides: which singles land, which parts are held, and what a read may say.
 
+mod failures;
 mod parts;
 mod reads;
 mod rehearsals;
-mod reverts;
 mod sharing;
 mod singles;
 
 use std::collections::BTreeMap;
 
 use alloy_primitives::Address;
+pub use failures::{
+    Failures, MAX_FAILURES_PER_SENDER, MAX_OTHER_FAILURES, MAX_REVERTS, OtherFailures, Reverts,
+};
 pub use parts::{Decided, Owed, Settled};
 pub use reads::Reading;
 use rehearsals::Rehearsals;
-pub use reverts::{MAX_REVERTS, MAX_REVERTS_PER_SENDER, Reverts};
 use sb_eth::{BlockTime, Settings, StepForm, authority};
 use sb_protocol::{Bundle, BundleId, Intact, Name, format::since, sabotage::Bug};
 use serde::{Deserialize, Serialize};
@@ -96,13 +98,13 @@ pub struct SpentFuel {
     fuel: u64,
 }
 
-/// The open parts and the reverts of one ledger. Each of its answers follows from those and from the [`World`] that it is shown.
+/// The open parts and the failed raw transactions of one ledger. Each of its answers follows from those and from the [`World`] that it is shown.
 #[derive(Debug, Clone)]
 pub struct Evm {
     config: Config,
     open: BTreeMap<BundleId, Held>,
     holds: Holds,
-    reverts: Reverts,
+    failures: Failures,
     spent: SpentFuel,
     rehearsals: Rehearsals,
 }
@@ -114,7 +116,7 @@ impl Evm {
             config,
             open: BTreeMap::new(),
             holds: Holds::default(),
-            reverts: Reverts::default(),
+            failures: Failures::default(),
             spent: SpentFuel::default(),
             rehearsals: Rehearsals::default(),
         }
@@ -125,11 +127,11 @@ impl Evm {
         config: Config,
         world: &dyn World,
         open: impl IntoIterator<Item = Held>,
-        reverts: Reverts,
+        failures: Failures,
     ) -> Self {
         let mut evm = Self {
             open: open.into_iter().map(|held| (held.id, held)).collect(),
-            reverts,
+            failures,
             ..Self::new(config)
         };
         evm.holds = holds_of(&evm.open, &State::new(world));
@@ -139,7 +141,7 @@ impl Evm {
     /// A copy for reads, in which only these of the open parts are open.
     pub fn with_only(&self, world: &dyn World, ids: &[BundleId]) -> Self {
         let open = ids.iter().filter_map(|id| self.open.get(id)).cloned();
-        Self::restore(self.config.clone(), world, open, self.reverts.clone()).with_spent(self.spent)
+        Self::restore(self.config.clone(), world, open, self.failures.clone()).with_spent(self.spent)
     }
 
     /// What it was made with.
@@ -180,7 +182,7 @@ impl Evm {
         self.open.values()
     }
 
-    /// What a checkpoint keeps, beside the open parts and the reverts.
+    /// What a checkpoint keeps, beside the open parts and the failed raw transactions.
     pub fn spent(&self) -> SpentFuel {
         self.spent
     }
@@ -191,14 +193,14 @@ impl Evm {
     }
 
     /// The raw transactions that can never land.
-    pub fn reverts(&self) -> &Reverts {
-        &self.reverts
+    pub fn failures(&self) -> &Failures {
+        &self.failures
     }
 
     /// What is to be run for a single, unless it fails on any state.
     fn transaction_of(&self, bundle: &Bundle) -> Result<Transaction, Rejection> {
-        if self.reverts.has(bundle) {
-            return Err(Rejection { step: 1, fault: Fault::RevertedBefore });
+        if let Some(fault) = self.failures.fault_of(bundle) {
+            return Err(Rejection { step: 1, fault });
         }
         Transaction::of_single(bundle, &self.config)
     }

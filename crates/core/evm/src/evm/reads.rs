@@ -84,7 +84,8 @@ impl Evm {
                 if matches!(key, Key::Slot(..)) { STORE_SLACK_GAS } else { NEW_ACCOUNT_SLACK_GAS }
             };
             let slack: u64 = held.map(|write| slack(&write.key)).sum();
-            let gas = (least_gas(machine, &mut transaction, budget) + slack).min(most);
+            let gas = least_gas(machine, &mut transaction, budget) + slack;
+            let gas = (gas + u64::from(gas == LEAST_GAS && self.may_vary_payment(world, call))).min(most);
             transaction.messages[0].env.gas_limit = gas;
             match admit(machine, &self.holds, &transaction, slack > 0, budget) {
                 // Its output may differ between the fates of the open parts.
@@ -93,6 +94,16 @@ impl Evm {
                 Err(verdict) => outcome_of(machine, verdict),
             }
         })
+    }
+
+    /// Whether a plain payment is to be estimated above its 21,000 gas, which lets gateways add to it at random. Equal payments
+    /// then get different bytes, as does one that is made anew after a failure. A wallet that empties an account needs the exact figure.
+    fn may_vary_payment(&self, world: &dyn World, call: &Call) -> bool {
+        let spare = world.account(call.from).unwrap_or_default().balance.saturating_sub(call.value);
+        // Libraries offer up to twice the base fee.
+        let price = call.gas_price.unwrap_or(0).max(2 * u128::from(self.config.settings.base_fee));
+        self.config.format >= since::RAW_FAILURES_ARE_FINAL
+            && spare >= U256::from(price) * U256::from(2 * LEAST_GAS)
     }
 
     /// What would become of this ledger's steps of `bundle`, which nobody need have signed.

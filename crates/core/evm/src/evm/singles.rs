@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::Address;
 use sb_eth::{BlockTime, Executed};
-use sb_protocol::{CheckedBundle, format::since, sabotage::Bug};
+use sb_protocol::{CheckedBundle, sabotage::Bug};
 
-use super::{Evm, Reverts, fit, holds_of, sharing::Sharing, verdict_on_stop};
+use super::{Evm, Failures, fit, holds_of, sharing::Sharing, verdict_on_stop};
 use crate::{
     Changes, Claims, Fault, Rejection, Verdict, World,
     guards::holds::{Fit, Holds, Layers},
@@ -72,7 +72,7 @@ impl Evm {
                 Rehearsal::warm(world, rehearsals[place..].iter().take(WARM_BATCH).flatten());
             }
             if let Some(rehearsal) = rehearsals[place].as_mut()
-                && !self.reverts.has(&bundle.bundle)
+                && self.failures.fault_of(&bundle.bundle).is_none()
                 && let Some(beside) = admit_rehearsed(&mut machine, &self.holds, rehearsal)
             {
                 kept.count_replay();
@@ -85,7 +85,7 @@ impl Evm {
                 verdicts[place] = Verdict::Yes;
                 order.push(place);
                 let turn = rehearsal.nonce.map(|(sender, nonce)| Turn { sender, nonce });
-                pass_turn(turn, &mut self.reverts, &mut early, &mut line);
+                pass_turn(turn, &mut self.failures, &mut early, &mut line);
                 continue;
             }
             let transaction = match self.transaction_of(&bundle.bundle) {
@@ -112,12 +112,16 @@ impl Evm {
                         // Otherwise each endless loop of a flood would get a tracked run before its plain one.
                         last_met_holds &= verdict == Verdict::Depends;
                     }
-                    if matches!(
-                        verdict,
-                        Verdict::No(Rejection { fault: Fault::Reverted(_) | Fault::Halted(_), .. })
-                    ) && self.config.format >= since::REVERTS_ARE_FINAL
+                    if let (Verdict::No(Rejection { fault, .. }), Some(turn)) = (&verdict, turn)
+                        && let sender = machine.state().settled_account(turn.sender)
+                        && sender.nonce == turn.nonce
                     {
-                        self.reverts.add(&bundle.bundle);
+                        self.failures.add(
+                            &bundle.bundle,
+                            fault,
+                            !sender.balance.is_zero(),
+                            self.config.format,
+                        );
                     }
                     verdicts[place] = verdict;
                 }
@@ -129,7 +133,7 @@ impl Evm {
                     machine.land(bundle, transaction, &mut landed);
                     verdicts[place] = Verdict::Yes;
                     order.push(place);
-                    pass_turn(turn, &mut self.reverts, &mut early, &mut line);
+                    pass_turn(turn, &mut self.failures, &mut early, &mut line);
                 }
             }
         }
@@ -142,12 +146,12 @@ impl Evm {
 /// Follows the landing of a single. If it was raw, those that waited for its nonce come next.
 fn pass_turn(
     turn: Option<Turn>,
-    reverts: &mut Reverts,
+    failures: &mut Failures,
     early: &mut BTreeMap<Turn, Vec<usize>>,
     line: &mut Vec<usize>,
 ) {
     if let Some(Turn { sender, nonce }) = turn {
-        reverts.clear(sender);
+        failures.clear(sender);
         line.extend(early.remove(&Turn { sender, nonce: nonce + 1 }).into_iter().flatten().rev());
     }
 }

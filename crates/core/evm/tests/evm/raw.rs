@@ -2,8 +2,8 @@
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, U256, hex};
-use sb_evm::{Fault, MAX_REVERTS, MAX_REVERTS_PER_SENDER, Verdict::*, World};
-use sb_protocol::Step;
+use sb_evm::{Fault, MAX_FAILURES_PER_SENDER, MAX_OTHER_FAILURES, MAX_REVERTS, Verdict::*, World};
+use sb_protocol::{CheckedBundle, Reason, Step};
 
 use crate::ledger::{CONTRACT, HERE, Ledger, SELLER, fault};
 
@@ -80,7 +80,7 @@ fn a_raw_transaction_that_has_reverted_never_lands_but_another_with_its_nonce_do
     assert!(simulation.cause.unwrap().contains("reverted before"));
 
     assert_eq!(ledger.land(&[ledger.raw(1, TxEip1559 { value: U256::ONE, ..gift(0) })]), [Yes]);
-    assert_eq!(*ledger.evm.reverts(), Default::default());
+    assert_eq!(*ledger.evm.failures(), Default::default());
     assert_eq!(fault(&ledger.land(&single)[0]), Fault::NonceTooLow { next: 1, found: 0 });
 }
 
@@ -111,8 +111,8 @@ fn one_sender_cannot_push_out_the_reverts_of_others_and_all_are_bounded() {
     let mut ledger = with_closed_contract(11);
     let single = [ledger.raw(1, gift(0))];
     ledger.land(&single);
-    revert_many(&mut ledger, 0..3 * MAX_REVERTS_PER_SENDER, 3 * MAX_REVERTS_PER_SENDER);
-    let kept = 1 + MAX_REVERTS_PER_SENDER;
+    revert_many(&mut ledger, 0..3 * MAX_FAILURES_PER_SENDER, 3 * MAX_FAILURES_PER_SENDER);
+    let kept = 1 + MAX_FAILURES_PER_SENDER;
     revert_many(&mut ledger, kept..MAX_REVERTS, 1);
     assert_eq!(fault(&ledger.land(&single)[0]), Fault::RevertedBefore);
 
@@ -120,15 +120,54 @@ fn one_sender_cannot_push_out_the_reverts_of_others_and_all_are_bounded() {
     assert!(matches!(fault(&ledger.land(&single)[0]), Fault::Reverted(_)), "the oldest is forgotten");
 }
 
-/// What is left of known issue 120, as on Ethereum: see journal/bugs/failed-raw-transaction-lands-later.md.
-#[test]
-#[should_panic(expected = "a transaction that had failed has landed")]
-fn a_raw_transaction_that_could_not_pay_never_lands() {
+/// A payment of user 1 that has failed for lack of ether. The user has it again.
+fn after_lack_of_ether(format: u16) -> (Ledger, [CheckedBundle; 1]) {
     let mut ledger = Ledger::small();
-    ledger.evm.set_format(11);
+    ledger.evm.set_format(format);
     let (single, balance) = ([ledger.raw(1, gift(0))], ledger.account(1).balance);
     ledger.world.set_balance(ledger.user(1), U256::ONE);
     assert_eq!(fault(&ledger.land(&single)[0]), Fault::InsufficientFunds);
     ledger.world.set_balance(ledger.user(1), balance);
+    (ledger, single)
+}
+
+/// Fills a list of failures with those of senders who each have this `balance`.
+fn flood_with_lack_of_ether(ledger: &mut Ledger, balance: U256) {
+    let step = ledger.raw(0, gift(0)).bundle.steps.remove(0);
+    let singles = Vec::from_iter((0..MAX_OTHER_FAILURES).map(|number| {
+        let sender = Address::from_word(U256::from((1 << 20) + number).into());
+        ledger.world.set_balance(sender, balance);
+        ledger.single([Step { from: sb_eth::from_eth(sender), ..step.clone() }])
+    }));
+    assert!(ledger.land(&singles).iter().all(|it| fault(it) == Fault::InsufficientFunds));
+}
+
+#[test]
+fn a_raw_transaction_that_could_not_pay_never_lands() {
+    let (mut ledger, single) = after_lack_of_ether(12);
+    assert_eq!(fault(&ledger.land(&single)[0]), Fault::FailedBefore(Reason::InsufficientFunds));
+    assert_eq!(ledger.land(&[ledger.raw(1, TxEip1559 { value: U256::ONE, ..gift(0) })]), [Yes]);
+    assert_eq!(*ledger.evm.failures(), Default::default());
+}
+
+#[test]
+fn a_log_of_format_11_replays_with_a_payment_that_lands_once_it_can_pay() {
+    let (mut ledger, single) = after_lack_of_ether(11);
+    assert_eq!(ledger.land(&single), [Yes]);
+}
+
+#[test]
+fn keys_without_ether_cannot_push_out_the_failures_of_accounts_with_some() {
+    let (mut ledger, single) = after_lack_of_ether(12);
+    flood_with_lack_of_ether(&mut ledger, U256::ZERO);
+    assert_eq!(fault(&ledger.land(&single)[0]), Fault::FailedBefore(Reason::InsufficientFunds));
+}
+
+/// What is left of known issue 120: see journal/bugs/failed-raw-transaction-lands-later.md.
+#[test]
+#[should_panic(expected = "a transaction that had failed has landed")]
+fn a_raw_transaction_that_has_failed_never_lands_however_many_others_fail() {
+    let (mut ledger, single) = after_lack_of_ether(12);
+    flood_with_lack_of_ether(&mut ledger, U256::ONE);
     assert_ne!(ledger.land(&single), [Yes], "a transaction that had failed has landed");
 }

@@ -36,13 +36,22 @@ fn a_call_is_in_doubt_only_if_an_open_part_could_change_its_answer() {
     assert_eq!(ledger.money(ledger.user(0)), Some(OPENING_MONEY - 5));
 }
 
+/// Gateways add to any estimate above 21,000, at random.
+#[test]
+fn a_plain_payment_is_estimated_above_21_000_from_format_12_unless_it_empties_its_account() {
+    let mut ledger = Ledger::small();
+    let (from, balance) = (ledger.user(0), ledger.account(0).balance);
+    let fee = 21_000 * u128::from(ledger.evm.config().settings.base_fee);
+    for (format, spare, gas) in [(11, 100 * fee, 21_000), (12, 100 * fee, 21_001), (12, 2 * fee, 21_000)] {
+        ledger.evm.set_format(format);
+        let call = Call { from, to: Some(CONTRACT), value: balance - U256::from(spare), ..Call::default() };
+        assert_eq!(estimate(&ledger, &call), Some(gas));
+    }
+}
+
 #[test]
 fn an_estimate_is_enough_and_nearly_the_least() {
     let ledger = Ledger::small();
-    assert_eq!(
-        estimate(&ledger, &Call { from: ledger.user(0), to: Some(CONTRACT), ..Call::default() }),
-        Some(21_000)
-    );
     let gas = estimate(&ledger, &paying(&ledger, 0, 5)).unwrap();
     let with = |gas| {
         ledger

@@ -202,3 +202,20 @@ fn a_revert_is_remembered_across_restarts() {
         ledger.cut(&[&pay(1, 0, 1)]);
     }
 }
+
+#[test]
+fn a_lack_of_ether_is_remembered_across_restarts() {
+    use sb_ledger::engine::{Landing, Single};
+    let mut ledger = Ledger::found();
+    ledger.format = Some(12);
+    let penniless = 9_999;
+    let payment = crate::shop::raw(penniless, 0, crate::shop::address(2).into(), &[]);
+    let landings = ledger.try_cut(&[Single { bundle: &payment, may_wait: false }], usize::MAX);
+    assert!(
+        matches!(landings[..], [Landing::Failed(it)] if it.reason == sb_protocol::Reason::InsufficientFunds)
+    );
+    // The restarted twin must give the same answer.
+    let simulation =
+        ledger.ask(Query::Simulate { bundle: payment.bundle.clone() }).unwrap().into_simulation();
+    assert!(simulation.unwrap().cause.unwrap().contains("failed before"));
+}

@@ -23,7 +23,8 @@ const LEDGERS_WAIT_MS: u64 = 500;
 const MAX_ANSWER_PIECES: usize = 64 << 18;
 /// An estimate is raised by less than this. Gas that is not used costs nothing.
 const GAS_VARIATION: u64 = 512;
-/// That of a plain payment of ether. Wallets count on it to the last wei when they empty an account.
+/// That of a plain payment of ether. Wallets count on it to the last wei when they empty an account, so a ledger
+/// estimates more only if the sender has ether to spare.
 const PAYMENT_GAS: u64 = 21_000;
 
 /// Makes a result of an answer, or `None` if that is the answer to another kind of query.

@@ -305,12 +305,18 @@ fn words_for(reason: Reason) -> &'static str {
     match reason {
         Reason::AlreadyExists => "nonce too low",
         Reason::NotFound => "nonce too high: send the same bytes again once the earlier nonces have landed",
-        Reason::InsufficientFunds => "insufficient funds for gas * price + value",
-        Reason::RuleBroken => {
-            "the ledger cannot run it: check its gas limit and its fees, or ask `eth_call` for the cause"
+        Reason::InsufficientFunds => {
+            "insufficient funds for gas * price + value: to try once more, sign it with another gas limit"
         }
-        Reason::NotAuthorised => "the sender has no grant to deploy contracts",
-        Reason::StateFull => "the ledger's state is at its cap",
+        Reason::RuleBroken => {
+            "the ledger cannot run it: check its gas limit and its fees, or ask `eth_call` for the cause, and then sign it with another gas limit"
+        }
+        Reason::NotAuthorised => {
+            "the sender has no grant to deploy contracts: to try once more, sign it with another gas limit"
+        }
+        Reason::StateFull => {
+            "the ledger's state is at its cap: to try once more, sign it with another gas limit"
+        }
         Reason::Held => {
             "it waited in vain for an earlier nonce, or for an undecided bundle: send the same bytes again"
         }

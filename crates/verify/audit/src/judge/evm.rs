@@ -104,10 +104,16 @@ impl Judge<'_> {
     /// Whether the reason was true of some state between the sending and the outcome.
     pub(super) fn is_true_on_evm(&self, chain: &Chain, blame: &Blame) -> bool {
         let trace = &self.traces[blame.place];
-        // A revert stands, so it may be that of an earlier sending of the same bytes.
-        let reverted = blame.bundle.raw_transaction().filter(|_| blame.failure.reason == Reason::Reverted);
-        let first_sent_ms =
-            reverted.map_or(u64::MAX, |bytes| self.watches[blame.place].evm.first_sent_ms(bytes));
+        // A sure failure stands, so it may be that of an earlier sending of the same bytes.
+        let stands = !matches!(
+            blame.failure.reason,
+            Reason::Held | Reason::TooBusy | Reason::NotFound | Reason::AlreadyExists
+        );
+        let first_sent_ms = blame
+            .bundle
+            .raw_transaction()
+            .filter(|_| stands)
+            .map_or(u64::MAX, |bytes| self.watches[blame.place].evm.first_sent_ms(bytes));
         let from_ms = first_sent_ms.min(*blame.during_ms.start());
         let seen = self.progress[blame.place].reached_before(self.audit.surely_before(from_ms));
         let height = seen.map_or(0, |seen| seen.height);

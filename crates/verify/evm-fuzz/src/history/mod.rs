@@ -50,6 +50,8 @@ pub struct History {
     bundles_made: u64,
     /// The raw steps that have reverted for good, at any nonce.
     reverted: Vec<Step>,
+    /// Those that have surely failed otherwise, from format 12.
+    failed: Vec<(Step, sb_protocol::Reason)>,
     /// What has happened so far.
     pub tally: Tally,
 }
@@ -76,6 +78,7 @@ impl History {
             block: BlockTime { number: height, timestamp: 1000 + height },
             bundles_made: 0,
             reverted: Vec::new(),
+            failed: Vec::new(),
             tally: Tally::default(),
         }
     }
@@ -121,8 +124,8 @@ impl History {
             .rev()
             .map(|part| wire::encode(self.evm.held(part.bundle.id).expect("it is open")));
         let read = stored.map(|bytes| wire::decode::<Held>(&bytes).expect("it was just encoded"));
-        let reverts = wire::decode(&wire::encode(self.evm.reverts())).expect("it was just encoded");
-        let restarted = Evm::restore(self.evm.config().clone(), &self.world, read, reverts);
+        let failures = wire::decode(&wire::encode(self.evm.failures())).expect("it was just encoded");
+        let restarted = Evm::restore(self.evm.config().clone(), &self.world, read, failures);
         self.twin.get_or_insert(replace(&mut self.evm, restarted));
         self.tally.add("restarts beside open parts", !self.open.is_empty());
     }
@@ -177,6 +180,10 @@ impl History {
             Verdict::No(rejection) if rejection.fault == Fault::RevertedBefore => {
                 self.tally.add("raw transactions refused for an earlier revert", true);
                 Breach::WrongFailure.unless(self.reverted.contains(&bundle.bundle.steps[0]))
+            }
+            &Verdict::No(sb_evm::Rejection { fault: Fault::FailedBefore(reason), .. }) => {
+                self.tally.add("raw transactions refused for an earlier failure", true);
+                Breach::WrongFailure.unless(self.failed.contains(&(bundle.bundle.steps[0].clone(), reason)))
             }
             // The cap is on the settled state, whatever room an open part may make.
             Verdict::No(rejection) if rejection.fault == Fault::StateFull => {

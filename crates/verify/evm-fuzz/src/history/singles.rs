@@ -30,7 +30,7 @@ impl History {
                 early.drain(..).rev().for_each(|place| line.push_front(place));
             } else {
                 self.check_refusal(&singles[place], &landed.verdicts[place])?;
-                self.note_revert(&singles[place], &landed.verdicts[place]);
+                self.note_failure(&singles[place], &landed.verdicts[place]);
             }
         }
         Breach::WrongFailure.unless(early.iter().all(|&place| landed.verdicts[place] == Verdict::Depends))?;
@@ -46,19 +46,19 @@ impl History {
         raw_fields(step).is_some_and(|raw| raw.nonce() > self.settled.nonce(to_eth(step.from)))
     }
 
-    fn note_revert(&mut self, single: &CheckedBundle, verdict: &Verdict) {
-        let has_reverted =
-            matches!(verdict, Verdict::No(it) if it.fault.reason(self.format()) == Reason::Reverted);
-        if has_reverted
-            && single.bundle.raw_transaction().is_some()
-            && self.format() >= since::REVERTS_ARE_FINAL
-        {
-            self.reverted.push(single.bundle.steps[0].clone());
+    fn note_failure(&mut self, single: &CheckedBundle, verdict: &Verdict) {
+        let (Verdict::No(rejection), Some(_)) = (verdict, single.bundle.raw_transaction()) else { return };
+        let (step, reason) = (single.bundle.steps[0].clone(), rejection.fault.reason(self.format()));
+        if reason == Reason::Reverted && self.format() >= since::REVERTS_ARE_FINAL {
+            self.reverted.push(step);
+        } else if self.format() >= since::RAW_FAILURES_ARE_FINAL {
+            self.failed.push((step, reason));
         }
     }
 
     fn land(&mut self, single: &CheckedBundle) -> Result<Vec<Receipt>, Breach> {
-        Breach::RevertedLands.unless(!self.reverted.contains(&single.bundle.steps[0]))?;
+        let mut barred = self.reverted.iter().chain(self.failed.iter().map(|(step, _)| step));
+        Breach::RevertedLands.unless(!barred.any(|step| *step == single.bundle.steps[0]))?;
         let Run { path, receipts, after, .. } = self.settled.run(single, self.block).in_format(self.format());
         let after = after.map_err(|_| Breach::WrongReceipts)?;
         Breach::CapPassed.unless(!self.settled.is_outgrown_by(&after))?;
