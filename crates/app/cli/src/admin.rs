@@ -172,6 +172,11 @@ struct Key {
     /// For a group, stop once the new key is announced, so that shops can learn it first. Repeat the command without this to go on.
     #[arg(long)]
     only_announce: bool,
+    // Gain: shops need not fetch the description again. Off because a replica is also replaced after a theft, and its thief has
+    // that key. Turn it on if the replica only broke. Journal: journal/bugs/820-a-stolen-key-went-into-service.md.
+    /// For a group, end on the announced key although a replica has been replaced since, or the authority changed. Nothing may have been stolen.
+    #[arg(long, conflicts_with = "only_announce")]
+    keep_announced: bool,
     /// For `authority`, hosts that are down, or other parties' ledgers with a replica down. They come back only with a new copy of their folders.
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     without: Vec<Name>,
@@ -422,17 +427,23 @@ async fn choose_issuer(
 /// Returns the nodes to wait for.
 fn change_key(
     deployment: &mut Deployment,
-    Key { whose, only_announce, without }: Key,
+    Key { whose, only_announce, keep_announced, without }: Key,
 ) -> Result<Vec<NodeId>> {
     if whose == AUTHORITY {
         ensure!(!only_announce, "--only-announce is only for a group: no client needs to know the authority");
+        ensure!(!keep_announced, "--keep-announced is only for a group");
         return deployment.change_authority(&without).map(|()| Vec::new());
     }
     ensure!(
         without.is_empty(),
         "--without is only for `authority`: a group's key changes even if a minority is down"
     );
-    deployment.change_group_key(whose, only_announce)
+    let goal = match (only_announce, keep_announced) {
+        (true, _) => deploy::KeyGoal::Announced,
+        (_, true) => deploy::KeyGoal::AnnouncedInService,
+        _ => deploy::KeyGoal::SecretInService,
+    };
+    deployment.change_group_key(whose, goal)
 }
 
 fn warn_of_sites(before: &Sites, after: &Sites) {

@@ -245,8 +245,15 @@ impl NetworkFile {
     /// After a restore, how many ledgers there are before the first that may have been lost and added again.
     pub(crate) fn fixed_places(&self) -> Option<usize> {
         let ledgers = self.network.ledgers.iter();
-        let was_added = |name| self.authorities.contains_key(&name) || self.is_owned(name);
-        self.restored.then(|| ledgers.take_while(|it| !was_added(it.name)).count())
+        // The file does not say whether a ledger with a genesis of its own was there from the start.
+        let may_be_added =
+            |name| self.authorities.contains_key(&name) || self.is_owned(name) || self.has_own_genesis(name);
+        self.restored.then(|| ledgers.take_while(|it| !may_be_added(it.name)).count())
+    }
+
+    /// Whether `ledger` is an EVM ledger that opens with a file of the operator's.
+    pub(crate) fn has_own_genesis(&self, ledger: Name) -> bool {
+        self.evm.get(&ledger).is_some_and(|it| it.shop_base_fee.is_none())
     }
 
     /// Checks the contents, and replaces the file in one step.

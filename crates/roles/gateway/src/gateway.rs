@@ -22,6 +22,7 @@ use crate::{
     groups::Groups,
     homes::Homes,
     kept_times::KeptTimes,
+    later_keys::LaterKeys,
     merged_reads::Merged,
     notes::{CopyRead, Notes, PageRead, Released},
     outcomes::{Waits, wait_deadline_ms},
@@ -116,6 +117,7 @@ pub struct Gateway {
     kept_times: KeptTimes,
     /// See [`Gateway::keep_file`].
     file: Option<Arc<Configuration>>,
+    later_keys: LaterKeys,
     /// That of the last such file.
     pub(crate) round_ms: u64,
     outputs: Vec<Output>,
@@ -157,6 +159,7 @@ impl Gateway {
             teller: TimeTeller::default(),
             kept_times: KeptTimes::default(),
             file: None,
+            later_keys: LaterKeys::default(),
             round_ms: 0,
             outputs: Vec::new(),
             work: Vec::new(),
@@ -186,7 +189,14 @@ impl Gateway {
     /// judge the marks that it is shown.
     pub fn keep_file(&mut self, file: Configuration) {
         self.round_ms = file.round_ms();
-        self.file = Some(Arc::new(file)).filter(|it| !it.network.key_changes.is_empty());
+        let file = Arc::new(file);
+        self.later_keys.keep(&file);
+        self.file = Some(file).filter(|it| !it.network.key_changes.is_empty());
+    }
+
+    /// Lets it give out the keys of later files than its own, if they pass `seal_check`.
+    pub fn check_seals_by(&mut self, seal_check: sb_group::SealCheck) {
+        self.later_keys.seal_check = Some(seal_check);
     }
 
     fn follow_measured(&mut self) {
@@ -282,8 +292,10 @@ impl Gateway {
             Request::Ping(_) if !self.is_ready(host) => return Err(ApiError::Unavailable),
             Request::Ping(_) => self.answer(call, Ok(Reply::Ping(host.wall_ms()))),
             Request::GetNetwork(_) => {
-                let (network, fixed_places) =
-                    (Network::clone(self.measured.stated()), self.config.fixed_places);
+                let (network, fixed_places) = (
+                    self.later_keys.add_to(Network::clone(self.measured.stated())),
+                    self.config.fixed_places,
+                );
                 let info = NetworkInfo { network, typed_data: eip712::typed_data(), fixed_places };
                 self.answer(call, Ok(Reply::GetNetwork(info)));
             }
@@ -479,7 +491,10 @@ impl Process for Gateway {
                         Message::Newer(file).send(host, route.peer);
                     }
                 }
-                (Message::Newer(shown), _) => self.homes.hear_revision(group, &shown.network),
+                (Message::Newer(shown), _) => {
+                    self.homes.hear_revision(group, &shown.network);
+                    self.later_keys.hear(&shown);
+                }
                 (Message::Recovery(message), _) => {
                     self.notes.hear_recovery(&self.config.network, route.peer, &message)
                 }

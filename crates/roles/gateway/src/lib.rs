@@ -30,6 +30,7 @@ mod group;
 mod groups;
 mod homes;
 mod kept_times;
+mod later_keys;
 mod merged_reads;
 mod notes;
 mod outcomes;

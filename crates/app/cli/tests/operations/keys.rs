@@ -53,7 +53,7 @@ async fn every_groups_key_changes_under_load_with_a_host_down_and_the_command_ki
     fleet.stop(2).await;
 
     // It is killed before it has told any node, and then after each further step.
-    open(&fleet).await.change_group_key(PAYMENTS, false).unwrap();
+    open(&fleet).await.change_group_key(PAYMENTS, sb_node::deploy::KeyGoal::SecretInService).unwrap();
     assert_refused(fleet.run("status").await, "the old key of payments-0 is still good");
     fleet.run_until("change-key payments-0", async || last_change(&fleet, PAYMENTS).unwrap().is_used).await;
     fleet.run_until("finish", async || last_change(&fleet, PAYMENTS).unwrap().is_done()).await;
@@ -163,9 +163,8 @@ async fn a_change_of_keys_that_cannot_be_made_is_refused_with_its_cause() {
     assert_refused(fleet.run("backup safe").await, "payments-0.key does not match the network file");
 }
 
-/// Known issue 820. The operator does what the manual says after a theft.
+/// The operator does what the manual says after a theft.
 #[tokio::test]
-#[should_panic(expected = "the thief has the key that is in service")]
 async fn one_change_of_a_key_ends_a_theft_though_a_key_was_announced_before() {
     let mut fleet = Fleet::found(3).await;
     fleet.run_admin("change-key payments-0 --only-announce").await.unwrap();
@@ -184,6 +183,41 @@ async fn one_change_of_a_key_ends_a_theft_though_a_key_was_announced_before() {
     let change = last_change(&fleet, PAYMENTS).unwrap();
     assert!(change.is_done());
     assert!(!stolen.contains(&change.key), "the thief has the key that is in service");
+}
+
+#[tokio::test]
+async fn an_announced_key_outlasts_a_change_of_the_authority_only_if_the_operator_says_so() {
+    let fleet = Fleet::found(3).await;
+    for (flag, is_kept) in [("", false), (" --keep-announced", true)] {
+        fleet.run_admin("change-key payments-0 --only-announce").await.unwrap();
+        let announced = last_change(&fleet, PAYMENTS).unwrap().key;
+        fleet.run_admin("change-key authority").await.unwrap();
+        fleet.all_is_well().await;
+
+        fleet.run_admin(&format!("change-key payments-0{flag}")).await.unwrap();
+
+        let change = last_change(&fleet, PAYMENTS).unwrap();
+        assert_eq!((change.is_done(), change.key == announced), (true, is_kept));
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_was_down_while_a_key_changed_gives_out_the_new_one() {
+    let mut fleet = Fleet::found(3).await;
+    let gateway = sb_protocol::NodeId::gateway(0);
+    let host = fleet.host_of(gateway);
+    fleet.stop(host).await;
+    fleet.run_admin("change-key payments-0").await.unwrap();
+
+    fleet.boot(host, "");
+
+    let client = sb_client::Client::new([fleet.file().nodes[&gateway].rpc_url().unwrap()]);
+    let has_the_key = async || {
+        let served = client.call(api::GetNetwork {}).await.ok()?.network;
+        (served.key_changes == fleet.file().network.key_changes).then_some(served.revision)
+    };
+    let revision = eventually("it gives out the new key", has_the_key).await;
+    assert!(revision < fleet.file().network.revision, "the test needs a gateway that has missed the change");
 }
 
 /// Known issue 853a.

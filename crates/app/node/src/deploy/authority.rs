@@ -103,9 +103,9 @@ impl Deployment {
     /// Returns what there is to wait for, if that cannot be told now.
     pub(super) async fn check_inheritance(&self, name: Name) -> Result<Option<String>> {
         let mut genesis = self.file.genesis_of(name, self.genesis_at_hand()?);
-        genesis.creators.retain(|_| !self.has_own_genesis(name));
+        genesis.creators.retain(|_| !self.file.has_own_genesis(name));
         // Release 0.2.0 gave every ledger the first issuer, and kept no record of that.
-        let has_first_issuer = !(self.has_own_genesis(name)
+        let has_first_issuer = !(self.file.has_own_genesis(name)
             || self.file.authorities.contains_key(&name)
             || self.is_test_network());
         let unrecorded = Inheritance::of(genesis.issuer, [genesis.issuer].into(), BTreeSet::new())
@@ -143,10 +143,6 @@ impl Deployment {
         Ok(self.file.read_genesis(&self.template().genesis_file())?)
     }
 
-    fn has_own_genesis(&self, ledger: Name) -> bool {
-        self.file.evm.get(&ledger).is_some_and(|it| it.shop_base_fee.is_none())
-    }
-
     /// A ledger with a genesis of its own may be another party's, so those are asked only if there is no other.
     /// For the issuer, one that is down is passed over: a key that is still the issuer of all the others has not been retired.
     async fn present_rights(&self, genesis: &Genesis) -> Result<Rights> {
@@ -157,8 +153,9 @@ impl Deployment {
             .serving_ledgers()
             .map(|ledger| ledger.name)
             .filter(|&it| !self.file.is_owned(it));
-        let (own, stock): (Vec<_>, Vec<_>) =
-            ledgers.filter(|it| !self.file.founding.contains(it)).partition(|&it| self.has_own_genesis(it));
+        let (own, stock): (Vec<_>, Vec<_>) = ledgers
+            .filter(|it| !self.file.founding.contains(it))
+            .partition(|&it| self.file.has_own_genesis(it));
         let asked = if stock.is_empty() { own } else { stock };
         let answers =
             join_all(asked.iter().map(|&it| self.authority_of(&admin, it, &genesis.creators))).await;

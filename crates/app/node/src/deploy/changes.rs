@@ -344,6 +344,7 @@ impl Deployment {
         self.estate.overriding.remove(&name);
         self.estate.sizes.remove(&name);
         self.estate.only_announced.remove(&name);
+        self.estate.exposed_keys.remove(&name);
         self.estate.partings.remove(&name);
         self.file.archives.0.iter_mut().for_each(|set| set.groups.retain(|&group| group != name));
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach};
+use serde::{Deserialize, Serialize};
 
 use super::standing::GroupStanding;
 use super::{Deployment, Host};
@@ -12,10 +13,30 @@ use crate::OperatorFolder;
 use crate::admin::{Admin, NodeStatus};
 use crate::operator::GROUP_KEY;
 
+/// How far `change-key` is to go with a group's key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum KeyGoal {
+    /// It announces a key, and the change waits there.
+    Announced,
+    /// It ends on the key that was announced before, whoever may have that.
+    AnnouncedInService,
+    /// It ends on a key that no revoked machine or replaced operator's folder has had.
+    SecretInService,
+}
+
+/// What has come of a new key whose secret was on a replica that has been revoked since, or in a backup that has been restored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Exposure {
+    Noted,
+    /// No step of a change can be taken back. So this one ends, and the same revision announces the next.
+    ToBeFollowed,
+}
+
 impl Deployment {
-    /// Announces a new key for `group`, unless a change of its key is under way. Returns its replicas, for
-    /// [`Deployment::finish`]. If it is `only_announced`, the change waits there until this is called again without that.
-    pub fn change_group_key(&mut self, group: Name, only_announced: bool) -> Result<Vec<NodeId>> {
+    /// Announces a new key for `group`, or goes on with the change that is under way. Returns its replicas, for
+    /// [`Deployment::finish`].
+    pub fn change_group_key(&mut self, group: Name, goal: KeyGoal) -> Result<Vec<NodeId>> {
         let role = self.role(group).context("name a ledger, a builder group, or `authority`")?;
         ensure!(
             role.is_replica(),
@@ -23,22 +44,59 @@ impl Deployment {
         );
         self.check_runs(group)?;
         let has_waited = self.estate.only_announced.remove(&group);
-        self.estate.only_announced.extend(only_announced.then_some(group));
-        if let Some((_, change)) = self.file.network.key_changes.under_way().find(|&(it, _)| it == group) {
-            ensure!(
-                !only_announced || !change.is_used,
-                "{group} signs with its new key already: run `superbuilder admin finish`"
+        self.estate.only_announced.extend((goal == KeyGoal::Announced).then_some(group));
+        let Some(change) = self.key_change_of(group).cloned() else {
+            ensure!(goal != KeyGoal::AnnouncedInService, "{group} has announced no key");
+            self.check_key_stays_secret(group)?;
+            self.announce_key(group)?;
+            return self.save_revision().map(|()| self.staying(group));
+        };
+        ensure!(
+            goal != KeyGoal::Announced || !change.is_used,
+            "{group} signs with its new key already: run `superbuilder admin finish`"
+        );
+        if goal == KeyGoal::SecretInService && self.is_exposed(group, &change) {
+            self.check_key_stays_secret(group)?;
+            self.estate.exposed_keys.insert(group, Exposure::ToBeFollowed);
+            tracing::warn!(
+                "since {group} announced the key {}, a replica has been revoked, the authority changed or the network restored. \
+                 So a thief may have that key, and another follows it. Shops must fetch the network's description again",
+                change.key
             );
+        } else {
             tracing::info!("{group} has announced the key {} already, so no other is drawn", change.key);
-            if has_waited && !only_announced {
+            if has_waited && goal == KeyGoal::SecretInService {
                 tracing::warn!(
-                    "the replicas of {group} and the backups have had its new key since revision {}. If one of those, or the \
-                     operator's folder, has been stolen since, run this command once more when it is done",
+                    "the replicas of {group} and the backups have had its new key since revision {}. If one of those has been \
+                     stolen since, replace that replica or change the authority, and then run this command again",
                     change.revision
                 );
             }
-            return self.save_estate().map(|()| self.staying(group));
         }
+        self.save_estate().map(|()| self.staying(group))
+    }
+
+    fn key_change_of(&self, group: Name) -> Option<&KeyChange> {
+        self.file.network.key_changes.of(group).last().filter(|it| !it.is_done())
+    }
+
+    /// Call it when something that has the secrets of `group` is no longer trusted.
+    pub(super) fn note_exposure(&mut self, group: Name) {
+        if self.key_change_of(group).is_some() {
+            self.estate.exposed_keys.entry(group).or_insert(Exposure::Noted);
+        }
+    }
+
+    /// Whether the operator has done what follows a theft since `change` began. Without that, the thief would get any next key too.
+    fn is_exposed(&self, group: Name, change: &KeyChange) -> bool {
+        self.estate.exposed_keys.contains_key(&group)
+            || self.file.group(group).into_iter().any(|id| self.is_leaving(id) || self.host_of(id).is_none())
+            || self.file.charters.under_way().is_some()
+            || self.file.charters.0.iter().any(|it| it.revision > change.revision)
+    }
+
+    /// Refuses unless a new key of `group` can be made known now, and its secret to no thief.
+    fn check_key_stays_secret(&self, group: Name) -> Result<()> {
         self.check_keys_can_change()?;
         ensure!(
             self.file.charters.under_way().is_none(),
@@ -48,11 +106,15 @@ impl Deployment {
             !self.file.founding.contains(&group) && self.file.new_builder() != Some(group),
             "{group} is still being added: withdraw it and add it again, or first run `superbuilder admin finish`"
         );
-        self.check_all_have_hosts(&self.file.group(group))?;
+        self.check_all_have_hosts(&self.file.group(group))
+    }
+
+    /// The next revision announces it.
+    fn announce_key(&mut self, group: Name) -> Result<()> {
         let key = self.operator.draw_next_key(&self.file, group)?;
         let network = &mut self.file.network;
         network.key_changes.announce(group, key, network.revision + 1);
-        self.save_revision().map(|()| self.staying(group))
+        Ok(())
     }
 
     /// The groups of `operator` whose new keys are to stay only announced for now.
@@ -138,6 +200,9 @@ impl Deployment {
                 let reach = self.reach_of(group);
                 tracing::info!("the old key of {group} is retired");
                 self.file.network.key_changes.retire_old(group, reach);
+                if self.estate.exposed_keys.remove(&group) == Some(Exposure::ToBeFollowed) {
+                    self.announce_key(group)?;
+                }
             } else {
                 tracing::info!("{group} is to sign with the key {}", change.key);
                 self.file.network.key_changes.use_announced(group);

@@ -52,6 +52,7 @@ pub use archives::seed;
 pub use departures::Parting;
 pub use description::{Description, Host, HostSettings, OpenPort, Role};
 pub use evictions::{BundlesAtRisk, Unsettled};
+pub use group_keys::KeyGoal;
 pub use leaders::{make_leader, restart_in_turn, spread_leaders};
 use milestones::Milestones;
 use overrides::Intent;
@@ -131,6 +132,9 @@ struct Estate {
     /// The groups whose new keys stay only announced, until the operator says to go on.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     only_announced: BTreeSet<Name>,
+    /// The groups whose new key, which is under way, a thief may have.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    exposed_keys: BTreeMap<Name, group_keys::Exposure>,
     /// How each closed ledger is to leave.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     partings: BTreeMap<Name, Parting>,

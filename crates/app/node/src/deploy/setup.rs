@@ -285,6 +285,7 @@ impl Deployment {
     fn renumber(&mut self, addresses: &BTreeMap<Name, String>) -> Result<BTreeMap<NodeId, NodeId>> {
         let mut homeless = self.file.members();
         homeless.retain(|&id| self.host_of(id).is_none());
+        Vec::from_iter(self.file.network.groups()).into_iter().for_each(|group| self.note_exposure(group));
         homeless.iter().for_each(|&id| self.retire(id));
         // Only its owner can give replicas to the ledger of another party.
         homeless.retain(|&id| !self.is_leaving(id) && !self.file.is_owned(id.group));
@@ -345,6 +346,7 @@ impl Estate {
             inheritance: self.inheritance,
             excused: self.excused,
             only_announced: self.only_announced,
+            exposed_keys: self.exposed_keys,
             partings: self.partings,
         }
     }

@@ -45,6 +45,7 @@ impl Node {
             };
             let mut gateway = Gateway::new(config, self.disk(), host)?;
             gateway.keep_file(self.configuration());
+            gateway.check_seals_by(self.file.known().seal_check);
             // A long tail takes seconds to read. A closed port sends clients to another gateway meanwhile.
             let listener = bind(self.config.listen.rpc, rpc_port)?;
             let rpc =

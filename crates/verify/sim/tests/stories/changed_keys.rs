@@ -146,9 +146,7 @@ fn a_ledger_outlasts_a_dead_replica_though_another_has_missed_a_change_of_its_ke
     assert!(answer.is_ok(), "the ledger has stopped, with two of its three replicas running: {answer:?}");
 }
 
-/// Known issue 842b.
 #[test]
-#[should_panic(expected = "it gives out the old keys")]
 fn a_gateway_that_was_down_during_a_change_of_keys_learns_the_new_key() {
     let (mut story, absent) = (start(), NodeId::gateway(1));
     story.kill(absent);

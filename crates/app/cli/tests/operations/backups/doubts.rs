@@ -10,10 +10,10 @@ use sb_protocol::{Bundle, BundleId, Name, Status};
 
 use super::repeats::go_back;
 use super::{copy, lose_everything, start_restored};
-use crate::PAYMENTS;
 use crate::fleet::Fleet;
 use crate::load::transaction;
 use crate::operators::edit;
+use crate::{PAYMENTS, eventually};
 
 async fn assert_in_doubt(fleet: &Fleet, id: BundleId) {
     let answer = fleet.client().with_patience(Duration::from_secs(5)).call(api::GetStatus { id }).await;
@@ -54,6 +54,21 @@ async fn a_ledger_that_is_added_again_denies_no_single_of_the_one_that_was_given
     assert_in_doubt(&fleet, told).await;
     let restored = fleet.client().call(api::GetNetwork {}).await.unwrap();
     assert_eq!([founded.fixed_places, restored.fixed_places], [None, Some(founded.network.ledgers.len())]);
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_added_with_a_genesis_after_a_restore_has_no_fixed_place() {
+    let mut fleet = Fleet::found(3).await;
+    let founded = fleet.file().network.ledgers.len();
+    lose_a_ledger(&mut fleet).await;
+    std::fs::write(fleet.path("east.json"), r#"{ "alloc": {} }"#).unwrap();
+
+    fleet.change("add-ledger east --kind evm --genesis east.json").await;
+    fleet.run_admin("restart gateway").await.unwrap();
+
+    let ask = async || fleet.client().call(api::GetNetwork {}).await.ok();
+    let info = eventually("a gateway answers", ask).await;
+    assert_eq!((info.network.ledgers.len(), info.fixed_places), (founded + 1, Some(founded)));
 }
 
 #[tokio::test]
