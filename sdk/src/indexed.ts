@@ -30,6 +30,8 @@ export type Paging = { before?: number | null; limit?: number }
 export type Sales = {
   seatsLeft: number
   takings: { money: string; sold: number; paid: number; refunded: number; paidBack: number }[]
+  /** The seats that were given away or returned for nothing, if there are any. */
+  free?: { sold: number; returned: number }
   bundles: Page<Entry>
 }
 

@@ -236,12 +236,18 @@ fn holdings(Holdings { holdings, tokens, not_covered }: &Holdings) -> Vec<String
         .collect()
 }
 
-fn sales(Sales { seats_left, takings, bundles }: &Sales) -> Vec<String> {
+fn sales(Sales { seats_left, takings, free, bundles }: &Sales) -> Vec<String> {
     let line = |Takings { money, sold, paid, refunded, paid_back }: &Takings| {
         format!("on {money}: {sold} sold for {paid}, and {refunded} refunded for {paid_back}")
     };
-    [vec![format!("{seats_left} seats left")], takings.iter().map(line).collect(), page(bundles, entry)]
-        .concat()
+    let free = (!free.is_empty())
+        .then(|| format!("for nothing: {} sold, and {} returned", free.sold, free.returned));
+    [
+        vec![format!("{seats_left} seats left")],
+        takings.iter().map(line).chain(free).collect(),
+        page(bundles, entry),
+    ]
+    .concat()
 }
 
 fn seat_map(SeatMap { seats, first_seat, map }: &SeatMap) -> Vec<String> {

@@ -134,7 +134,7 @@ impl<'a> Snapshot<'a> {
         let sql = "SELECT bundles.* FROM sales JOIN bundles USING (position)
             WHERE ledger = ? AND event = ? AND sales.position < ? ORDER BY sales.position DESC LIMIT ?";
         let bundles = self.bundles(sql, subject, Paging { before, limit })?;
-        Ok(Sales { seats_left, takings, bundles })
+        Ok(Sales { seats_left, takings, free: sales::free_seats(self.database, ledger, event)?, bundles })
     }
 
     pub(crate) fn seat_map(&self, question: GetSeatMap) -> Result<SeatMap> {

@@ -233,8 +233,27 @@ pub struct Sales {
     pub seats_left: u64,
     /// The totals, for each ledger whose money has paid.
     pub takings: Vec<Takings>,
+    /// The seats that are in none of those, if there are any.
+    #[serde(default, skip_serializing_if = "FreeSeats::is_empty")]
+    pub free: FreeSeats,
     /// The bundles that bought or refunded.
     pub bundles: Page<Entry>,
+}
+
+/// The seats that have changed hands with no payment. With the takings, they add up to the seats that are out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreeSeats {
+    /// Those that the organizer gave away.
+    pub sold: u64,
+    /// Those that holders returned for nothing, whatever they had cost.
+    pub returned: u64,
+}
+
+impl FreeSeats {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// An event's totals in one ledger's money. Each stops at 2^53 - 1.
@@ -247,7 +266,7 @@ pub struct Takings {
     pub sold: u64,
     /// What was paid for them. Money that an account pays to itself does not count.
     pub paid: u64,
-    /// The seats that were refunded.
+    /// The seats that came back for a payment, whatever they had cost.
     pub refunded: u64,
     /// What holders got for the seats that were refunded or given back to the organizer, less what they paid for that.
     pub paid_back: u64,

@@ -24,8 +24,8 @@ pub(crate) const STATE: [&str; 13] = [
     "skipped",
     "stalled",
 ];
-pub(crate) const LISTS: [&str; 7] =
-    ["bundles", "history", "orders", "sales", "event_steps", "changes", "corrections"];
+pub(crate) const LISTS: [&str; 8] =
+    ["bundles", "history", "orders", "sales", "event_steps", "changes", "corrections", "free_seats"];
 
 /// Of the ledgers without a stored block, lists just those of `network`. A restore may have lost the others.
 pub(crate) fn list_ledgers(database: &Connection, network: &Network) -> Result<()> {

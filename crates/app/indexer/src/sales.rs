@@ -1,25 +1,27 @@
 //! Adds up an event's takings.
 //!
 //! `takings` has the payments that purchases and refunds name, which is all that releases before 0.4.0 counted. A review of
-//! the stored bundles then notes `corrections`, where other money has moved. It needs no block, so it mends their indexes too.
+//! the stored bundles then notes `corrections`, where other money has moved, and `free_seats`. It needs no block, so it mends their indexes too.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use rusqlite::{Connection, params};
-use sb_execution::kinds::{Event, Ticketing};
+use sb_execution::kinds::{Event, Terms, Ticketing};
 use sb_protocol::action::{
     BUY_TICKET, EARN, GIVE_TICKET, REFUND_TICKET, RETURN_TICKET, SELL_TICKET, TRANSFER, kind,
 };
-use sb_protocol::{Address, Bundle, MAX_AMOUNT, Name, Network, Step, wire};
+use sb_protocol::{Bundle, MAX_AMOUNT, Name, Network, Step, wire};
 
-use crate::api::Takings;
+use crate::api::{FreeSeats, Takings};
 use crate::database::{self, execute, name, rows};
 use crate::opening::Opening;
 use crate::replay;
 
 /// A review takes so many bundles besides those of its cut, so that an old index goes on following its chains.
 const BACKLOG_PER_REVIEW: u64 = 200_000;
+/// The tables that say how far reviews have come: those of any release, and those of this one.
+const REVIEW_MARKS: [&str; 2] = ["reviewed", "reviewed_with_free_seats"];
 
 fn sells_tickets(network: &Network, step: &Step) -> bool {
     network.ledger(step.ledger).is_some_and(|it| it.kind == kind::TICKETING)
@@ -70,30 +72,57 @@ pub(crate) fn review(database: &Connection, opening: &Opening, added: u64) -> Re
     let mut sellers = rows(database, sql, [kind::TICKETING.as_str()], |row| name(row, "ledger"))?;
     // It may lack the last events of one that has left.
     sellers.retain(|&ledger| !opening.has_left(ledger));
-    let organizer_of = |step: &Step| -> Result<Address> {
+    let terms_of = |step: &Step| -> Result<Terms> {
         let opening = opening.of(step.ledger, kind::TICKETING)?;
         let event = replay::stored(database, &opening, step.ledger, &Ticketing::event(step.asset))?;
-        Ok(wire::decode::<Event>(&event)?.terms.payee)
+        Ok(wire::decode::<Event>(&event)?.terms)
     };
     let sql = "SELECT position, steps FROM bundles WHERE position >= ? ORDER BY position LIMIT ?";
     let reviewed = rows(database, sql, [first, added + BACKLOG_PER_REVIEW], |row| {
         let (position, steps): (u64, Vec<Step>) = (row.get(0)?, wire::decode(row.get_ref(1)?.as_blob()?)?);
-        for Correction { sale, money, paid, paid_back } in corrections(&steps, &sellers, organizer_of)? {
+        for Correction { sale, money, paid, paid_back } in corrections(&steps, &sellers, terms_of)? {
             let row =
                 params![sale.ledger.as_str(), sale.asset.as_str(), position, money.as_str(), paid, paid_back];
             execute(database, ADD, row)?;
             list(database, sale, position)?;
         }
+        for step in steps.iter().filter(|step| step.payment == 0 && sellers.contains(&step.ledger)) {
+            note_free_seats(database, step, position)?;
+        }
         Ok(position)
     })?;
-    execute(database, "DELETE FROM reviewed", [])?;
-    execute(database, "INSERT INTO reviewed VALUES (?)", [reviewed.last().unwrap_or(&first) + 1])
+    REVIEW_MARKS.iter().try_for_each(|table| {
+        execute(database, &format!("DELETE FROM {table}"), [])?;
+        execute(database, &format!("INSERT INTO {table} VALUES (?)"), [reviewed.last().unwrap_or(&first) + 1])
+    })
+}
+
+fn note_free_seats(database: &Connection, unpaid: &Step, position: u64) -> Result<()> {
+    const ADD: &str = "INSERT INTO free_seats VALUES (?1, ?2, ?3, ?4, ?5)
+        ON CONFLICT DO UPDATE SET sold = sold + ?4, returned = returned + ?5";
+    let (sold, returned) = match unpaid.action {
+        SELL_TICKET => (unpaid.amount, 0),
+        RETURN_TICKET => (0, unpaid.amount),
+        _ => return Ok(()),
+    };
+    execute(database, ADD, params![unpaid.ledger.as_str(), unpaid.asset.as_str(), position, sold, returned])
+}
+
+/// Has the bundles that release 0.4.0 has reviewed go through this one's review.
+pub(crate) fn discard_older_reviews(database: &Connection) -> Result<()> {
+    let [any, own] =
+        REVIEW_MARKS.map(|table| database::value(database, &format!("SELECT * FROM {table}"), []));
+    let (any, own): (u64, u64) = (any?.unwrap_or(0), own?.unwrap_or(0));
+    if any == own { Ok(()) } else { review_again(database, any.min(own)) }
 }
 
 /// Has the bundles from this `position` on reviewed once more.
 pub(crate) fn review_again(database: &Connection, position: u64) -> Result<()> {
     execute(database, "DELETE FROM corrections WHERE position >= ?", [position])?;
-    execute(database, "UPDATE reviewed SET next_position = min(next_position, ?)", [position])
+    execute(database, "DELETE FROM free_seats WHERE position >= ?", [position])?;
+    REVIEW_MARKS.iter().try_for_each(|table| {
+        execute(database, &format!("UPDATE {table} SET next_position = min(next_position, ?)"), [position])
+    })
 }
 
 /// What to add to the takings of the event of `sale`.
@@ -107,8 +136,9 @@ struct Correction<'a> {
 fn corrections<'a>(
     steps: &'a [Step],
     sellers: &[Name],
-    organizer_of: impl Fn(&Step) -> Result<Address>,
+    terms_of: impl Fn(&Step) -> Result<Terms>,
 ) -> Result<Vec<Correction<'a>>> {
+    let organizer_of = |sale| terms_of(sale).map(|terms| terms.payee);
     let is_named = |number: u8| steps.iter().any(|it| it.payment == number && it.action != EARN);
     let transfers = (1..).zip(steps).filter(|&(number, step)| step.action == TRANSFER && !is_named(number));
     let mut unnamed = Vec::from_iter(transfers.map(|(_, step)| step).filter(|it| it.from != it.to));
@@ -128,15 +158,19 @@ fn corrections<'a>(
             }
             _ => {}
         }
-        // Where seats go back to the organizer, whatever else passes between the two counts too.
+        // Where seats go back to the organizer, whatever else passes between the two counts too, if the event takes such money.
         let (holder, organizer) = match sale.action {
-            REFUND_TICKET => (sale.to, sale.from),
+            REFUND_TICKET if !unnamed.is_empty() => (sale.to, sale.from),
             RETURN_TICKET if !unnamed.is_empty() => (sale.from, organizer_of(sale)?),
             GIVE_TICKET if !unnamed.is_empty() && organizer_of(sale)? == sale.to => (sale.from, sale.to),
             _ => continue,
         };
+        let terms = terms_of(sale)?;
+        let is_money = |transfer: &Step| terms.accepts.iter().any(|&it| transfer.ledger.is_in_family(it));
         for (parties, sign) in [((organizer, holder), 1), ((holder, organizer), -1)] {
-            unnamed.extract_if(.., |it| (it.from, it.to) == parties).for_each(|it| correct(it, 0, sign));
+            unnamed
+                .extract_if(.., |it| (it.from, it.to) == parties && is_money(it))
+                .for_each(|it| correct(it, 0, sign));
         }
     }
     Ok(found)
@@ -166,4 +200,15 @@ pub(crate) fn takings(database: &Connection, ledger: Name, event: Name) -> Resul
         Takings { money, sold, paid, refunded, paid_back }
     });
     Ok(takings.collect())
+}
+
+/// Call it once [`takings`] has shown that all bundles are reviewed.
+pub(crate) fn free_seats(database: &Connection, ledger: Name, event: Name) -> Result<FreeSeats> {
+    let sql =
+        "SELECT min(total(sold), ?3), min(total(returned), ?3) FROM free_seats JOIN bundles USING (position)
+        WHERE ledger = ?1 AND event = ?2";
+    let subject = params![ledger.as_str(), event.as_str(), MAX_AMOUNT];
+    Ok(database.prepare_cached(sql)?.query_row(subject, |row| {
+        Ok(FreeSeats { sold: row.get::<_, f64>(0)? as u64, returned: row.get::<_, f64>(1)? as u64 })
+    })?)
 }

@@ -8,7 +8,7 @@ use sb_protocol::{Genesis, Hasher, Network, wire};
 
 use crate::database::{LISTS, STATE, execute, list_ledgers, next_position, rows, value};
 use crate::rewind::{self, Mark};
-use crate::{coverage, feed};
+use crate::{coverage, feed, sales};
 
 const SCHEMA: &str = include_str!("schema.sql");
 const VERSION: u32 = 2;
@@ -32,6 +32,7 @@ pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<
         "another release made it: remove it, and it is built again"
     );
     make_tables(&database, network)?;
+    sales::discard_older_reviews(&database)?;
 
     let identity = (network.name, network.ledgers.first().map(|ledger| ledger.id()), genesis);
     let origin = Hasher::new("index").bytes(&wire::encode(&identity)).finish().0;

@@ -107,7 +107,15 @@ CREATE TABLE IF NOT EXISTS corrections (
     PRIMARY KEY (ledger, event, position, money)
 ) STRICT, WITHOUT ROWID;
 
+-- The seats that those bundles sold or took back with no payment.
+CREATE TABLE IF NOT EXISTS free_seats (
+    ledger TEXT, event TEXT, position INTEGER, sold INTEGER, returned INTEGER, PRIMARY KEY (ledger, event, position)
+) STRICT, WITHOUT ROWID;
+
 CREATE TABLE IF NOT EXISTS reviewed (next_position INTEGER PRIMARY KEY) STRICT;
+
+-- The same as `reviewed`, unless release 0.4.0 has had the file since. Its reviews are made again.
+CREATE TABLE IF NOT EXISTS reviewed_with_free_seats (next_position INTEGER PRIMARY KEY) STRICT;
 
 -- With a retention: the statements that undo the cuts, and where each of those cuts ends. See rewind.rs.
 CREATE TABLE IF NOT EXISTS undo (number INTEGER PRIMARY KEY, sql TEXT) STRICT;

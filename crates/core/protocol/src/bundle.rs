@@ -115,6 +115,13 @@ pub struct Bundle {
     pub salt: Salt,
 }
 
+/// A step's first seat has 32 bits. One of those that follow it could have more, and then no step or read could name that.
+fn takes_a_seat_without_a_number(step: &Step) -> bool {
+    step.seat != 0
+        && step.amount > u64::from(u32::MAX - step.seat) + 1
+        && [action::BUY_TICKET, action::SELL_TICKET, action::RESERVE_SEATS].contains(&step.action)
+}
+
 impl Bundle {
     /// The ledgers that it touches, in order of first appearance.
     pub fn ledgers(&self) -> SmallVec<[Name; 4]> {
@@ -225,13 +232,17 @@ impl Bundle {
     /// bundle by them.
     pub fn check_new(&self, network: &Network) -> Result<(), Refusal> {
         network.departures.check(self)?;
-        let has_empty_name = |step: &Step| step.accepts.iter().any(|name| name.is_empty());
-        match (1..).zip(&self.steps).find(|(_, step)| has_empty_name(step)) {
-            Some((step, _)) => {
-                Err(Refusal::InvalidStep { step, detail: "`accepts` has an empty name".into() })
-            }
-            None => Ok(()),
+        for (number, step) in (1..).zip(&self.steps) {
+            let detail = if step.accepts.iter().any(|name| name.is_empty()) {
+                "`accepts` has an empty name"
+            } else if takes_a_seat_without_a_number(step) {
+                "no seat after 4294967295 can be sold or reserved"
+            } else {
+                continue;
+            };
+            return Err(Refusal::InvalidStep { step: number, detail: detail.into() });
         }
+        Ok(())
     }
 
     /// A payment pays for at most one purchase, and earns points at most once.

@@ -73,9 +73,37 @@ async fn the_takings_come_to_what_the_organizer_has_kept() {
 }
 
 #[tokio::test]
+async fn a_transfer_beside_a_refund_counts_only_in_money_that_the_event_accepts() {
+    let (stage, points) = (Stage::new().await, sb_protocol::Name::new("loyalty-0"));
+    stage.gateway.chains().add_ledger(points, action::kind::LOYALTY);
+    let steps = vec![pay(SELLER, ALICE, 10), refund(ALICE, 1), Step::transfer(points, ALICE, SELLER, 5)];
+    stage.gateway.chains().land(&[&purchase(ALICE)]);
+    stage.gateway.chains().land(&[&Bundle { steps, ..payment(ALICE, 0) }]);
+    stage.caught_up(0).await;
+    assert_eq!(totals(&stage).await, [1, 10, 1, 10]);
+}
+
+#[tokio::test]
 async fn the_takings_that_an_older_release_has_stored_are_corrected() {
     let mut stage = after_two_purchases(vec![refund_for_3()]).await;
     stage.restart_after("DROP TABLE corrections; DROP TABLE reviewed");
     until("it answers", async || stage.try_to_ask(SALES).await.is_ok()).await;
     assert_eq!(totals(&stage).await, [2, 20, 1, 3]);
+}
+
+#[tokio::test]
+async fn the_counts_add_up_to_the_seats_that_are_out_also_in_an_index_that_0_4_0_has_reviewed() {
+    let for_nothing = Step { payment: 0, ..return_for(0) };
+    let refunded = vec![pay(SELLER, ALICE, 10), refund(ALICE, 1)];
+    let mut stage =
+        after_two_purchases(vec![vec![free_seat(), free_seat()], vec![for_nothing], refunded]).await;
+    for is_older in [false, true] {
+        if is_older {
+            stage.restart_after("DROP TABLE free_seats; DROP TABLE reviewed_with_free_seats");
+            until("it answers", async || stage.try_to_ask(SALES).await.is_ok()).await;
+        }
+        let (sales, [sold, _, refunded, _]) = (stage.ask(SALES).await.value, totals(&stage).await);
+        assert_eq!([sales.free.sold, sales.free.returned], [2, 1]);
+        assert_eq!(sold + sales.free.sold - refunded - sales.free.returned, 9 - sales.seats_left);
+    }
 }

@@ -260,6 +260,19 @@ fn a_wallet_gives_the_hint_that_recovery_finds() {
 }
 
 #[test]
+fn no_new_bundle_takes_a_seat_whose_number_has_over_32_bits() {
+    use sb_protocol::action::{BUY_TICKET, REFUND_TICKET, RESERVE_SEATS, SELL_TICKET};
+    let is_new = |action, seat| {
+        let steps = vec![Step { action, seat, amount: 2, ..checkout().steps[1].clone() }];
+        Bundle { steps, ..checkout() }.check_new(&network()).is_ok()
+    };
+    for action in [BUY_TICKET, SELL_TICKET, RESERVE_SEATS] {
+        assert_eq!([u32::MAX - 1, u32::MAX].map(|seat| is_new(action, seat)), [true, false]);
+    }
+    assert!(is_new(REFUND_TICKET, u32::MAX), "those that an earlier release has sold can come back");
+}
+
+#[test]
 fn an_expected_log_follows_a_call_on_its_ledger() {
     let [pay, buy] = &checkout().steps[..] else { panic!("a checkout has two steps") };
     let call = Step::call(buy.ledger, buy.from, pay.to, vec![1]);
