@@ -7,7 +7,7 @@ import { request } from 'node:http'
 import { join } from 'node:path'
 import { json } from 'node:stream/consumers'
 import { setTimeout as sleep } from 'node:timers/promises'
-import { Code, Status } from '@superbuilder/sdk'
+import { Code } from '@superbuilder/sdk'
 import solc from 'solc'
 import { encodeFunctionData, getContractAddress } from 'viem'
 import { newAccount, post } from './edge/fleet.mjs'
@@ -16,14 +16,6 @@ import { until } from './network.mjs'
 import { startSmallShop } from './small-shop.mjs'
 
 const [TICKETS, EVM] = ['ticketing-0', 'payments-evm']
-
-knownIssue('821: every seat that is sold can be read', /^the seat is sold, and cannot be read/, async (t) => {
-  const { client, alice, send } = await startSmallShop(t, '--no-indexer')
-  const event = { ledger: TICKETS, action: 'create-numbered-event', asset: 'big', amount: 2 ** 33, price: 1, accepts: ['payments'] }
-  const sale = { ledger: TICKETS, action: 'sell-ticket', to: alice.address, asset: 'big', amount: 2, seat: 2 ** 32 - 1 }
-  if ((await send(alice, event, sale)).status !== Status.applied) return
-  await client.seat(TICKETS, 'big', 2 ** 32).catch((error) => assert.fail(`the seat is sold, and cannot be read: ${error}`))
-})
 
 knownIssue("857: an index's size counts its write-ahead log", /^the index takes/, async (t) => {
   const { network, alice, land } = await startSmallShop(t)
@@ -61,28 +53,6 @@ knownIssue('861: a hopeless bundle does not wait for a sale that can bring it no
       assert.ok(performance.now() < deadlineMs, 'it has waited for two slots')
       return reason
     })
-  })
-})
-
-knownIssue("871: the repeat of an order fails as reference_used, however large its down keeper's backlog is", /^the repeat has failed as insufficient_funds/, async (t) => {
-  const { network, client, alice, land } = await startSmallShop(t, '--no-indexer')
-  const [buyer, shop] = [newAccount(), newAccount()]
-  const pay = (ledger, from, to) => ({ ledger, action: 'transfer', from: from.address, to: to.address, amount: 1 })
-  await land(alice, pay('payments-1', alice, buyer))
-  const order = () => client.sign(client.build([pay('payments-1', buyer, shop)], { reference: 'A-1', lifetimeS: 300 }), buyer)
-  assert.equal((await client.sendAndWait(await order())).status, Status.applied)
-  const steps = [...Array(15).fill(pay('payments-0', alice, shop)), pay('payments-1', alice, shop)]
-  const filler = () => client.sign(client.build(steps, { lifetimeS: 500 }), alice)
-  await network.struck('SIGSTOP', ['payments-0/0'], async () => {
-    for (let weight = 0; weight < 28_000; weight += 50 * steps.length) {
-      await Promise.all(Array.from({ length: 50 }, async () => client.send(await filler())))
-    }
-    // Each should stay pending. On a busy machine one may escape the builder's single look at it.
-    for (const ids = []; ids.length < 100; await sleep(500)) {
-      ids.push(await client.send(await order()))
-      const { reason } = (await client.call('sb_getStatuses', { ids })).find((it) => it.result?.reason)?.result ?? {}
-      assert.ok(!reason, `the repeat has failed as ${reason}`)
-    }
   })
 })
 

@@ -20,7 +20,17 @@ A bundle's keeper is tried first. No later ledger fails the bundle while the kee
 
 `a_repeat_is_called_a_repeat_though_another_ledger_would_fail_it`, with and without rounds, and with a keeper that stalls.
 
-## Cost, and what is left
+## Cost
 
 Without rounds, a hopeless bundle with a reference stays pending while its keeper is down, as it does with rounds.
-Once a down keeper's backlog weighs over 25,000, further bundles are still run on their other ledgers alone, and can fail there. Otherwise a key without money could fill that backlog.
+
+## Behind a large backlog
+
+Once a down ledger's backlog weighs over 25,000, further bundles are run on their other ledgers alone, so that a key without money cannot fill it. A repeat failed there, which was known issue 871.
+
+One that fails there now stays pending if its keeper is down. It counts towards the weight of 25,000 that is excused from that screening. Beyond that, new bundles with that keeper are refused as overloaded.
+To excuse every bundle with a reference would have been simpler, and would have cut the backlog for good orders from 600,000 to 50,000.
+
+The cost: while a keeper is down, a stranger needs no money to have its new orders refused. Bundles without a reference are still taken.
+
+Tests: `orders_that_may_be_repeats_wait_for_their_down_keeper_…`, and `e2e/extremes.test.mjs`.

@@ -264,6 +264,11 @@ impl Scratch {
         Some(access.into_chained())
     }
 
+    /// That of one key, if it has been read.
+    pub fn view(&self, key: &Key) -> Option<&View> {
+        self.views.get(self.footprint.find(key)? as usize)
+    }
+
     /// Each key, with the holds that have been counted on it.
     pub fn views(&self) -> impl Iterator<Item = (&Key, &View)> {
         iter::zip(&self.footprint.keys, &self.views)

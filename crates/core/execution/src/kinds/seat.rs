@@ -64,7 +64,14 @@ impl Seat {
 
     /// Whether the `value` that a ledger shows of any cell is a cart that has ended.
     pub fn has_lapsed(key: &Key, value: &[u8]) -> bool {
-        Self::with_standing(key, value).is_some_and(|seat| seat.standing == Standing::Lapsed)
+        Self::lapsed_cart_of(key, value).is_some()
+    }
+
+    /// For whom it was reserved, if so.
+    pub fn lapsed_cart_of(key: &Key, value: &[u8]) -> Option<Address> {
+        Self::with_standing(key, value)
+            .filter(|seat| seat.standing == Standing::Lapsed)
+            .map(|seat| seat.account)
     }
 
     /// `None` for another kind of cell, and for a seat that is sold at no recorded price.

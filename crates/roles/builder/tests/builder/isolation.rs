@@ -152,6 +152,25 @@ fn an_empty_key_that_seems_to_have_a_lender_does_not_fill_it_either() {
     assert!(is_taken_after_a_flood(0, true));
 }
 
+#[test]
+fn orders_that_may_be_repeats_wait_for_their_down_keeper_and_keep_only_so_much_of_its_backlog() {
+    let ([down, hub, _], mut stage) = (LEDGERS, start_an_outage(0));
+    save_backlog(&mut stage, [down, hub], 6300);
+    stage.wait_ms(2000);
+    let (before, key) = (stage.pending(), Wallet::derive(0, "empty", 0));
+    let reference: sb_protocol::Reference = "A-1".parse().unwrap();
+    let order = |payer, _| [Step::reference(down, payer, &reference), Step::transfer(hub, payer, SHOP, 1)];
+    let mut saved = 0;
+    for _ in 0..4 {
+        let bundles = stage.sign(&key, 5000, order);
+        saved += stage.save_signed(&bundles).iter().flatten().count();
+        stage.wait_ms(2000);
+    }
+    assert_eq!(stage.pending(), before + saved, "one has failed, though it may repeat an order");
+    assert!((5000..20_000).contains(&saved), "{saved} are saved");
+    assert!(stage.save([down, hub]).is_ok(), "a bundle without a reference is still taken");
+}
+
 /// Each bundle has a key of its own, and pays the key `offset` further on.
 #[test]
 fn empty_keys_that_seem_to_pay_each_other_keep_only_so_much_of_a_backlog() {

@@ -5,37 +5,68 @@ use sb_sim::Story;
 
 use crate::{CASH, FEES, GIG, THREE_LEDGERS, TICKETS, genesis};
 
-/// Known issue 819. A bundle that waits at the builder holds nothing on the ticketing ledger.
-#[test]
-#[should_panic(expected = "a later buyer has got the seat")]
-fn a_purchase_that_was_saved_before_its_carts_end_keeps_the_seat_while_its_money_ledger_is_paused() {
+/// Who asks for the seat after the cart's end.
+enum Rival {
+    Buyer,
+    /// The organizer reserves it for someone else, by a single.
+    NextCart,
+}
+
+/// The cart's buyer pays `price` in time, on a ledger that is paused until after the `rival` has come. Returns whether each has landed.
+fn race_for_a_lapsed_cart(round_ms: u64, price: u64, rival: Rival) -> [bool; 2] {
     let (organizer, mut genesis) = (Story::user(0), genesis(3, 100));
     genesis.events[0].organizer = organizer.address();
-    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis);
-    let buy = |story: &mut Story, user, money| {
+    let mut story = Story::start_with_rounds(0, Story::network(&THREE_LEDGERS), genesis, round_ms);
+    let buy = |story: &mut Story, user, money, price| {
         let buyer = Story::user(user);
         let seat = Step { seat: 1, ..Step::buy_ticket(TICKETS, buyer.address(), GIG, 1, 1) };
-        let steps = vec![Step::transfer(money, buyer.address(), organizer.address(), 1), seat];
+        let steps = vec![Step::transfer(money, buyer.address(), organizer.address(), price), seat];
         let purchase = story.sign(&buyer, 60, steps);
         story.send(&purchase).unwrap()
     };
     let step = Step::new(TICKETS, RESERVE_SEATS, organizer.address());
     let step = Step { to: Story::user(1).address(), asset: GIG, seat: 1, amount: 1, ..step };
-    let cart = story.sign(&organizer, 10, vec![step]);
+    let cart = story.sign(&organizer, 10, vec![step.clone()]);
     let cart = story.send(&cart).unwrap();
     story.wait_ms(2000);
     assert_eq!(story.tally(&[cart]), [("applied", 1)].into());
 
     story.members(CASH).into_iter().for_each(|id| story.freeze(id, true));
     story.wait_ms(2000);
-    let in_time = buy(&mut story, 1, CASH);
+    let in_time = buy(&mut story, 1, CASH, price);
     story.wait_ms(9000);
-    let late = buy(&mut story, 2, FEES);
+    let late = match rival {
+        Rival::Buyer => buy(&mut story, 2, FEES, 1),
+        Rival::NextCart => {
+            let cart = story.sign(&organizer, 60, vec![Step { to: Story::user(2).address(), ..step }]);
+            story.send(&cart).unwrap()
+        }
+    };
     story.wait_ms(3000);
     story.members(CASH).into_iter().for_each(|id| story.freeze(id, false));
     story.wait_ms(5000);
 
-    let [in_time, late] = [in_time, late].map(|id| story.status(id));
-    assert!(!matches!(late, Status::Applied { .. }), "a later buyer has got the seat, and not {in_time:?}");
-    assert!(matches!(in_time, Status::Applied { .. }), "{in_time:?}");
+    [in_time, late].map(|id| match story.status(id) {
+        Status::Pending(_) => panic!("{id} is still pending"),
+        status => matches!(status, Status::Applied { .. }),
+    })
+}
+
+#[test]
+fn a_purchase_that_was_saved_before_its_carts_end_keeps_the_seat_while_its_money_ledger_is_paused() {
+    for round_ms in [0, 40] {
+        assert_eq!(race_for_a_lapsed_cart(round_ms, 1, Rival::Buyer), [true, false]);
+    }
+}
+
+#[test]
+fn a_later_buyer_gets_the_seat_once_the_purchase_of_the_carts_buyer_has_failed() {
+    assert_eq!(race_for_a_lapsed_cart(40, 2, Rival::Buyer), [false, true]);
+}
+
+/// Known issue 819. A bundle that waits at the builder holds nothing on the ticketing ledger, which runs singles by itself.
+#[test]
+#[should_panic(expected = "the seat is in another cart")]
+fn a_purchase_that_was_saved_before_its_carts_end_keeps_the_seat_from_the_next_cart() {
+    assert!(race_for_a_lapsed_cart(40, 1, Rival::NextCart)[0], "the seat is in another cart");
 }

@@ -160,6 +160,12 @@ impl LedgerCopy {
         self.base
     }
 
+    /// The settled value of a cell that it has read.
+    pub(crate) fn cell(&self, key: &Key) -> Option<&[u8]> {
+        let sb_execution::View::Cell(cell) = self.state.view(key)? else { return None };
+        Some(&cell.value)
+    }
+
     /// Whether it has answered, and may take parts.
     pub(crate) fn is_live(&self) -> bool {
         self.base.is_some() && self.contact != Contact::Ended

@@ -2,20 +2,23 @@
 
 use sb_protocol::BundleId;
 
-use super::{Slot, World, draft::Lane, liveness::Liveness, simulation::Permits};
+use super::{Slot, World, carts::Carts, draft::Lane, liveness::Liveness, simulation::Permits};
 use crate::leader::{Context, staging::Staging};
 
 pub(super) struct Leave<'a, 'b> {
     cx: &'a Context<'b>,
     staging: &'a Staging,
     liveness: &'a Liveness,
+    carts: &'a Carts,
     start_ms: u64,
     now_ms: u64,
 }
 
 impl Permits for Leave<'_, '_> {
     fn may_link(&self, id: &BundleId) -> bool {
-        !id.is_expired_at(self.start_ms) && self.staging.is_staged(id, self.now_ms)
+        !id.is_expired_at(self.start_ms)
+            && self.staging.is_staged(id, self.now_ms)
+            && !self.carts.must_yield(id)
     }
 
     fn may_chain(&self, id: &BundleId) -> bool {
@@ -32,8 +35,9 @@ impl Slot {
         &'a self,
         World { cx, staging, .. }: &'a World<'_, 'b>,
         slot: u64,
+        carts: &'a Carts,
     ) -> Leave<'a, 'b> {
         let (start_ms, now_ms) = (cx.start_ms(slot), cx.host.uptime_ms());
-        Leave { cx, staging, liveness: &self.liveness, start_ms, now_ms }
+        Leave { cx, staging, liveness: &self.liveness, carts, start_ms, now_ms }
     }
 }

@@ -52,6 +52,21 @@ impl Staging {
         to_screen
     }
 
+    /// Whether the bundle `id`, which fails on a ledger that is up, must wait for the keeper of its reference. It may repeat an
+    /// order, and fail on what that has taken. Anyone can make it look that way too, so it counts as excused.
+    pub(crate) fn excuse_if_repeat(&mut self, queue: &BuilderState, id: &BundleId) -> bool {
+        let keeper = queue.pending(id).and_then(|it| self.keeper_of(&it.bundle));
+        let must_wait = keeper.is_some_and(|it| it.up_since_ms.is_none());
+        if must_wait {
+            self.excuse(id);
+        }
+        must_wait
+    }
+
+    fn keeper_of(&self, bundle: &Bundle) -> Option<&Outbox> {
+        self.outboxes.get(&bundle.steps.first().filter(|step| step.is_reference())?.ledger)
+    }
+
     fn excuse(&mut self, id: &BundleId) {
         if let Some(tracked) = self.tracked.get_mut(id).filter(|it| !it.is_excused) {
             tracked.is_excused = true;
@@ -59,9 +74,10 @@ impl Staging {
         }
     }
 
-    /// Whether to refuse `bundle`, since it would have to be excused and too many are.
+    /// Whether to refuse `bundle`, since it might have to be excused and too many are.
     pub(crate) fn cannot_excuse(&self, bundle: &Bundle) -> bool {
-        self.excused + self.to_excuse >= MAX_EXCUSED && self.needs_excuse(bundle)
+        self.excused + self.to_excuse >= MAX_EXCUSED
+            && (self.needs_excuse(bundle) || self.keeper_of(bundle).is_some_and(Outbox::is_screened))
     }
 
     /// Counts a checked bundle in, unless it is to be refused for that reason.
@@ -73,10 +89,10 @@ impl Staging {
         if self.credited.is_none() && self.outboxes.values().any(Outbox::is_screened) {
             self.credited = Some(queue.free_from(0).flat_map(|(_, it)| credited(&it.bundle)).collect());
         }
+        if self.cannot_excuse(bundle) && self.tracked.turn(id).is_none() {
+            return false;
+        }
         if self.needs_excuse(bundle) && self.tracked.turn(id).is_none() {
-            if self.cannot_excuse(bundle) {
-                return false;
-            }
             self.to_excuse += bundle.weight();
         }
         if let Some(accounts) = &mut self.credited {

@@ -14,6 +14,7 @@ use hashbrown::HashMap;
 use sb_protocol::{BundleId, CheckedBundle, Load, Name};
 
 use super::super::{
+    carts::Carts,
     deferrals::{Account, credited},
     draft::{Draft, LeftOut, Limits},
 };
@@ -71,6 +72,7 @@ pub(super) struct Line {
     awaited: BTreeSet<(Account, u64)>,
     /// How often each bundle has been put off in this slot, and by which ledger last.
     put_off: HashMap<BundleId, (u8, Name)>,
+    pub(super) carts: Carts,
 }
 
 impl Line {
@@ -238,6 +240,7 @@ impl Line {
                 return weight_seen < most;
             }
             weight_seen += it.weight;
+            self.carts.note(core, it.turn, it.id, &it.bundle.bundle);
             self.next_turn = it.turn + 1;
         }
         true

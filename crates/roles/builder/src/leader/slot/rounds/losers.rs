@@ -179,6 +179,7 @@ impl Slot {
                     Some(Deferral::Waits) => line.retry(world.cx, id),
                     Some(Deferral::WaitsLong) => line.park(world.cx, Until::Slot, *turn, bundle),
                 },
+                Stop::Unready if line.carts.must_yield(id) => line.park(world.cx, Until::Slot, *turn, bundle),
                 Stop::Unready => line.retry(world.cx, id),
                 Stop::Depends(..) if round.whole.is_some() => line.retry(world.cx, id),
                 Stop::Depends(lane, signer) => {
@@ -234,7 +235,11 @@ impl Slot {
         response: Response,
     ) {
         let (are_parked, is_probe) = (recheck.moment.follows_simulation(), recheck.moment == Moment::Probe);
-        let Judged { failed, helped, others, height } = recheck.judge(world.cx, ledger, response);
+        let is_screening = recheck.moment == Moment::Screening;
+        let Judged { mut failed, helped, others, height } = recheck.judge(world.cx, ledger, response);
+        if is_screening {
+            failed.retain(|part| !world.staging.excuse_if_repeat(world.cx.core(), &part.id));
+        }
         if is_probe {
             failed.iter().for_each(|part| self.deferrals.note_needs_lender(&part.id));
         } else {

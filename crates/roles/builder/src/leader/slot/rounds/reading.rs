@@ -167,7 +167,8 @@ impl Slot {
     /// Logs what surely succeeds of the `round`.
     fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) {
         let Round { slot, draft, whole, .. } = &mut round;
-        let leave = self.leave(world, *slot);
+        rounds.line.carts.review(world.cx.core(), draft);
+        let leave = self.leave(world, *slot, &rounds.line.carts);
         let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, &leave);
         let has_linked = plain.len() + chained.len() > 0;
         if has_linked {
