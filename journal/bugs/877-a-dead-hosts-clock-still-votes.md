@@ -1,6 +1,6 @@
 # A host that was switched off kept its clock's vote
 
-Found by: an independent check of clients' records. It is open, as known issue 877.
+Found by: an independent check of clients' records.
 
 ## How it showed
 
@@ -16,13 +16,15 @@ Only one running clock is wrong, which should do no harm.
 
 ## Cause
 
-This is from reading. A group's time is the median of its voters' clocks, and `voters_clocks` in `crates/infra/replica/src/consensus/gossip.rs` counts a peer's last offset however old that is. So the dead clock and the running one are a majority.
-`unpassed_by_most` does the same with the gateways' clocks, which would otherwise dispute the expiry.
+A group's time is the median of its voters' clocks, and `voters_clocks` in `crates/infra/replica/src/consensus/gossip.rs` counted a peer's last offset however old that is. So the dead clock and the running one were a majority.
 
-## A fix to try
+## Fix
 
-Forget a silent voter's clock if it was outvoted when it was last heard. The two that are left are then told apart as any even number is. This was not tried, for lack of time.
+A silent voter has no say if its clock was over a second from the group's time when it was last heard. The two that are left are then told apart as any even number is.
+A silent voter that was right keeps its vote, since that is what outvotes the next wrong clock.
+
+A dead gateway's last word still counts towards the time that most gateways have not passed. That can only put off an expiry, and was left.
 
 ## Test
 
-`the_wrong_clock_of_a_host_that_is_switched_off_has_no_vote` is expected to fail. It first runs the same story with a right clock on the dead host, in which the single is taken.
+`the_wrong_clock_of_a_host_that_is_switched_off_has_no_vote`. It first runs the same story with a right clock on the dead host.

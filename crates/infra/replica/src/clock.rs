@@ -11,7 +11,7 @@ use sb_host::Host;
 /// The steady clock gains or loses at most 1 ms in this many.
 const SLEW_PERIOD_MS: u64 = 20;
 /// Two clocks that are closer than this agree.
-const AGREEMENT_MS: i64 = 1_000;
+pub(crate) const AGREEMENT_MS: i64 = 1_000;
 /// A wall clock that moves further than this against the uptime, between two looks, has been set.
 const SET_BY_MS: u64 = 100;
 /// It is stepped to once it has not been set again for this long. That outlasts a glitch, and leaves a

@@ -34,6 +34,8 @@ pub(crate) struct Peer {
     /// Its steady clock less this process's uptime. Kept while it is silent.
     pub(crate) clock_offset_ms: Option<i64>,
     pub(crate) is_clock_leaning: bool,
+    /// Whether its clock was far from the group's time when it was last heard.
+    pub(crate) is_clock_outvoted: bool,
     pub(crate) foreseen_step_ms: i64,
     pub(crate) pinged_at_ms: u64,
     pub(crate) heard_at_ms: u64,

@@ -7,7 +7,7 @@ use sb_host::Host;
 use super::{Consensus, Few, raft_id};
 use crate::{
     Standing,
-    clock::{VoterClock, foreseen_offset_ms},
+    clock::{AGREEMENT_MS, VoterClock, foreseen_offset_ms},
     log::Position,
     message::{Incarnation, Message, Ping, Pong, Report},
     peer::News,
@@ -177,7 +177,8 @@ impl Consensus {
         self.seek_floor(host, pong.admitted_at);
     }
 
-    /// The steady clocks of the voters that have been heard, each less this process's uptime.
+    /// The steady clocks of the voters that have been heard, each less this process's uptime. One that fell silent while it was
+    /// outvoted has no say: it can never be put right, and would make a majority with the next clock that errs as it did.
     fn voters_clocks(&self, now_ms: u64) -> Few<VoterClock> {
         let clock = |&voter: &u16| {
             if voter == self.me() {
@@ -188,6 +189,9 @@ impl Consensus {
                 })
             } else {
                 let peer = self.peers.get(&voter)?;
+                if peer.is_clock_outvoted && peer.recent_report(now_ms).is_none() {
+                    return None;
+                }
                 Some(VoterClock {
                     offset_ms: peer.clock_offset_ms?,
                     is_leaning: peer.is_clock_leaning,
@@ -220,9 +224,16 @@ impl Consensus {
     /// Looks at the wall clock again, and notes the group's time.
     pub(super) fn adjust_clock(&mut self, host: &dyn Host, now_ms: u64) {
         let group_offset_ms = self.group_offset_ms(now_ms);
-        let heard = self.voters_clocks(now_ms).len();
-        if self.has_caught_up && heard == self.members.voters.len() {
+        let is_heard = |voter: &u16| {
+            *voter == self.me() || self.peers.get(voter).is_some_and(|it| it.clock_offset_ms.is_some())
+        };
+        if self.has_caught_up && self.members.voters.iter().all(is_heard) {
             self.clock.agreed_offset_ms = Some(group_offset_ms);
+            for peer in self.peers.values_mut().filter(|it| it.recent_report(now_ms).is_some()) {
+                let is_far =
+                    |offset_ms: i64| offset_ms.abs_diff(group_offset_ms) > AGREEMENT_MS.unsigned_abs();
+                peer.is_clock_outvoted = peer.clock_offset_ms.is_some_and(is_far);
+            }
         }
         self.clock.adjust(host, group_offset_ms);
     }

@@ -921,9 +921,8 @@ fn a_single_that_is_in_time_for_its_cut_lands_after_an_outage_though_the_witness
     assert_eq!(lost, [0; 0]);
 }
 
-/// Known issue 877. Each host has the nodes of one number. Journal: journal/bugs/877-a-dead-hosts-clock-still-votes.md.
+/// Each host has the nodes of one number. Journal: journal/bugs/877-a-dead-hosts-clock-still-votes.md.
 #[test]
-#[should_panic(expected = "a good single is refused as expired")]
 fn the_wrong_clock_of_a_host_that_is_switched_off_has_no_vote() {
     let send_beside_a_dead_host = |its_error_ms| {
         let network = Network { gateways: vec![0, 1, 2], ..Story::network(&CASH_AND_TICKETS) };
