@@ -24,6 +24,8 @@ pub(crate) struct Ledger {
     pub(crate) is_up: bool,
     /// How far into a slot it has cut it, and can answer a read.
     pub(crate) cut_ms: u64,
+    /// How long it takes over a call to stage, beyond the usual.
+    pub(crate) stage_ms: u64,
     /// How long it takes over a read.
     pub(crate) read_ms: u64,
     /// Whether another group's open link holds all its money.
@@ -77,6 +79,7 @@ impl Ledger {
             id: NodeId { group, number: 0 },
             is_up: true,
             cut_ms: 0,
+            stage_ms: 0,
             read_ms: 0,
             is_held: false,
             is_full: false,
@@ -221,6 +224,7 @@ impl Ledger {
         }
         Some(match *request {
             Request::Stage { .. } if !self.has_rounds && time_ms < came_ms + STAGING_MS => return None,
+            Request::Stage { .. } if time_ms < came_ms + self.stage_ms => return None,
             Request::Stage { ref bundles, .. } => {
                 self.checked += bundles.len();
                 self.staged

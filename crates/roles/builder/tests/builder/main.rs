@@ -1,5 +1,6 @@
 //! A real builder group of one replica, with the test playing its ledgers and its gateway.
 
+mod backlogs;
 mod clocks;
 mod failover;
 mod faulty_ledgers;

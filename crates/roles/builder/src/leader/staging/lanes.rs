@@ -23,6 +23,8 @@ pub(super) enum Lane {
 pub(super) struct Queued {
     /// The uptime from which it is part of the backlog.
     pub(super) old_from_ms: u64,
+    /// Whether it was part of that already when it was queued.
+    pub(super) came_old: bool,
     pub(super) ticket: u64,
     pub(super) weight: usize,
     pub(super) bundle: Arc<CheckedBundle>,
@@ -50,6 +52,12 @@ pub(crate) struct Shipment {
 impl Lanes {
     pub(super) fn load(&self) -> Load {
         self.load
+    }
+
+    /// What this ledger has kept waiting. A bundle that came old has waited for something else, such as another ledger's
+    /// return, and holds up no new one.
+    pub(super) fn own_load(&self) -> Load {
+        self.lanes.iter().flatten().filter(|it| !it.came_old).map(|it| it.weight).collect()
     }
 
     pub(super) fn push(&mut self, lane: Lane, queued: Queued) {

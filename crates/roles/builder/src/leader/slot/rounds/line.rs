@@ -19,7 +19,7 @@ use super::super::{
     draft::{Draft, LeftOut, Limits},
 };
 use crate::{
-    leader::{Context, staging::Staging},
+    leader::{Context, overload::delayed::Delayed, staging::Staging},
     state::InLine,
 };
 
@@ -44,13 +44,7 @@ pub(super) enum Until {
 }
 
 /// Bundles by their turns.
-type Bundles = BTreeMap<u64, Arc<CheckedBundle>>;
-
-#[derive(Default)]
-struct Queue {
-    bundles: Bundles,
-    load: Load,
-}
+type Queue = BTreeMap<u64, Arc<CheckedBundle>>;
 
 /// Each free bundle before `next_turn` is in one place: here, or in a draft.
 #[derive(Default)]
@@ -66,6 +60,10 @@ pub(super) struct Line {
     queues: BTreeMap<Until, Queue>,
     /// What each waits for, its turn, and its first turn.
     parked: HashMap<BundleId, (Until, u64, u64)>,
+    /// Those that a ledger has kept waiting, whether or not they are still parked.
+    delayed: Delayed,
+    /// The weight of the others that are parked for anything but room.
+    resting_weight: usize,
     /// The queues that the next draft has had its share of.
     released: BTreeSet<Until>,
     /// The accounts that parked bundles credit, each with the first turn of every bundle that does.
@@ -86,17 +84,14 @@ impl Line {
         self.next_turn
     }
 
-    /// The weight that waits for something else than its turn.
+    /// The weight that waits for something else than its turn, or has waited for a ledger.
     pub(super) fn passed_over(&self) -> usize {
-        self.queues.iter().filter(|(until, _)| **until != Until::Room).map(|(_, it)| it.load.total()).sum()
+        self.delayed.weight() + self.resting_weight
     }
 
-    /// What waits because of one ledger.
+    /// What is still pending of that which each ledger has kept waiting.
     pub(super) fn left_over(&self) -> impl Iterator<Item = (Name, Load)> {
-        self.queues.iter().filter_map(|(until, queue)| match *until {
-            Until::RoomOn(ledger) | Until::Up(ledger) | Until::Cut(ledger) => Some((ledger, queue.load)),
-            _ => None,
-        })
+        self.delayed.by_ledger()
     }
 
     /// The first turn of the earliest parked bundle that credits `account`.
@@ -148,30 +143,53 @@ impl Line {
     }
 
     pub(super) fn park(&mut self, cx: &Context, until: Until, turn: u64, bundle: &Arc<CheckedBundle>) {
-        self.forget(&bundle.id);
+        self.take_out(&bundle.id);
+        match until {
+            Until::RoomOn(ledger) | Until::Up(ledger) | Until::Cut(ledger) => {
+                self.delayed.note(bundle.id, bundle.weight(), ledger)
+            }
+            // What waits for other bundles has a bound of its own, and must not close its ledger to the rest.
+            Until::Slot | Until::Review => self.delayed.forget(&bundle.id),
+            Until::Room => {}
+        }
+        self.put_in(cx, until, turn, bundle);
+    }
+
+    /// Parks one that is not parked, and leaves it in the line of the ledger that has delayed it, if any.
+    fn put_in(&mut self, cx: &Context, until: Until, turn: u64, bundle: &Arc<CheckedBundle>) {
         let first_turn = cx.core().first_turn(turn);
         self.parked.insert(bundle.id, (until, turn, first_turn));
-        let queue = self.queues.entry(until).or_default();
-        queue.bundles.insert(turn, bundle.clone());
-        queue.load.insert(bundle.weight());
+        self.queues.entry(until).or_default().insert(turn, bundle.clone());
+        self.resting_weight += self.resting_weight_of(until, bundle);
         self.awaited.extend(credited(&bundle.bundle).map(|account| (account, first_turn)));
+    }
+
+    fn resting_weight_of(&self, until: Until, bundle: &CheckedBundle) -> usize {
+        let rests = matches!(until, Until::Slot | Until::Review) && !self.delayed.contains(&bundle.id);
+        if rests { bundle.weight() } else { 0 }
     }
 
     /// Has the bundle `id` go into the next draft, if it is parked.
     pub(super) fn unpark(&mut self, id: &BundleId) {
-        let parked = self.forget(id);
+        let parked = self.take_out(id);
         self.ready.extend(parked);
     }
 
+    /// The bundle `id` has ended.
+    pub(super) fn forget(&mut self, id: &BundleId) {
+        self.take_out(id);
+        self.delayed.forget(id);
+    }
+
     /// Takes out the bundle `id` and returns its turn, if it is parked.
-    pub(super) fn forget(&mut self, id: &BundleId) -> Option<u64> {
+    fn take_out(&mut self, id: &BundleId) -> Option<u64> {
         let (until, turn, first_turn) = Some(&mut self.parked).filter(|it| !it.is_empty())?.remove(id)?;
         let queue = self.queues.get_mut(&until).expect("it was parked there");
-        let bundle = queue.bundles.remove(&turn).expect("it was parked there");
-        queue.load.remove(bundle.weight());
-        if queue.bundles.is_empty() {
+        let bundle = queue.remove(&turn).expect("it was parked there");
+        if queue.is_empty() {
             self.queues.remove(&until);
         }
+        self.resting_weight -= self.resting_weight_of(until, &bundle);
         for account in credited(&bundle.bundle) {
             self.awaited.remove(&(account, first_turn));
         }
@@ -182,7 +200,7 @@ impl Line {
     pub(super) fn release(&mut self, until: Until, most: usize) -> usize {
         let mut weight = 0;
         while weight < most
-            && let Some((_, first)) = self.queues.get(&until).and_then(|it| it.bundles.first_key_value())
+            && let Some((_, first)) = self.queues.get(&until).and_then(Queue::first_key_value)
         {
             let id = first.id;
             weight += first.weight();
@@ -269,8 +287,10 @@ impl Line {
             Err(LeftOut::Full) => self.park(cx, Until::Room, turn, bundle),
             Err(LeftOut::FullOn(ledger)) => self.park(cx, Until::RoomOn(ledger), turn, bundle),
             Err(LeftOut::Down(ledger)) => self.park(cx, Until::Up(ledger), turn, bundle),
-            Err(LeftOut::Expiry | LeftOut::Unstaged | LeftOut::Stuck) => {
-                self.park(cx, Until::Review, turn, bundle)
+            Err(LeftOut::Expiry | LeftOut::Stuck) => self.park(cx, Until::Review, turn, bundle),
+            Err(LeftOut::Unstaged) => {
+                self.take_out(id);
+                self.put_in(cx, Until::Review, turn, bundle);
             }
         }
         true
