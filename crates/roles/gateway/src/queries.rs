@@ -112,6 +112,7 @@ impl Gateway {
         merged: Merged,
         response: Option<Response>,
     ) {
+        self.group(group).reads[Lane::Short as usize].pace.note_answer(&merged, host.uptime_ms());
         for (read, share) in merged.split(response) {
             match share {
                 Share::Answer(response) => self.inquired(host, group, read, response),

@@ -14,7 +14,7 @@ use sb_protocol::{Hash, Hasher};
 use crate::{
     Origin,
     gateway::Purpose,
-    merged_reads::{FEW_KEYS, Kind, Merged},
+    merged_reads::{FEW_KEYS, Kind, Merged, Pace},
     queries::Place,
 };
 
@@ -24,8 +24,6 @@ const MAX_QUEUED: usize = 8_192;
 const FEW_QUEUED: usize = 16;
 /// The most calls that share one read. Those beyond it queue like any other, which bounds what they hold.
 const MAX_SHARERS: usize = 1 << 16;
-/// For how long small reads are gathered. A client that reads one thing after another by itself is never held.
-const GATHER_MS: u64 = 4;
 /// The most reads in one message.
 const MAX_MERGED: usize = 1_000;
 
@@ -132,8 +130,9 @@ pub(crate) struct Reads {
     under_way: usize,
     /// Those of them that are small and have yet to be sent.
     gathered: Vec<(Kind, Request, Read)>,
-    /// When small ones were last sent, and whether there were several.
-    flushed_ms: u64,
+    pub(crate) pace: Pace,
+    /// When small ones may next be sent, and whether the last were several.
+    next_flush_ms: u64,
     is_crowded: bool,
 }
 
@@ -182,16 +181,17 @@ impl Reads {
         }
         if self.flush_at_ms() <= now_ms {
             self.flush(now_ms, &mut asked);
+            self.next_flush_ms = now_ms + self.pace.gap_ms(time_ms);
         }
         asked
     }
 
-    /// When the reads that have been gathered are due.
+    /// When the reads that have been gathered are due. A client that reads one thing after another by itself is never held.
     pub(crate) fn flush_at_ms(&self) -> u64 {
         match &self.gathered[..] {
             [] => u64::MAX,
             [(.., only)] if only.cost == self.under_way && !self.is_crowded => 0,
-            _ => self.flushed_ms + GATHER_MS,
+            _ => self.next_flush_ms,
         }
     }
 
@@ -204,12 +204,12 @@ impl Reads {
             calls += reads.iter().map(|(_, read)| read.askers.count()).sum::<usize>();
             while reads.len() > 1 {
                 let (request, merged) =
-                    Merged::new(kind, reads.drain(..reads.len().min(MAX_MERGED)).collect());
+                    Merged::new(kind, reads.drain(..reads.len().min(MAX_MERGED)).collect(), now_ms);
                 asked.push((request, Purpose::Merged(merged)));
             }
             asked.extend(reads.pop().map(|(request, read)| (request, Purpose::Query(read))));
         }
-        (self.flushed_ms, self.is_crowded) = (now_ms, calls > 1);
+        self.is_crowded = calls > 1;
     }
 
     /// Readies a read to be sent.

@@ -102,3 +102,28 @@ fn statuses_share_a_message_and_are_asked_alone_if_that_fails_or_does_not_fit() 
         }
     }
 }
+
+#[test]
+fn a_leader_whose_answers_take_long_gets_fewer_messages_until_it_is_quick_again() {
+    let mut stage = Stage::new();
+    balance(&mut stage, 0);
+    look(&mut stage);
+    // How many messages two reads in each millisecond make in 64 ms, once answers have taken `answer_ms` for a while.
+    let mut messages_after = |answer_ms| {
+        let mut open = std::collections::VecDeque::new();
+        let mut count = 0;
+        for now_ms in 0..320 + answer_ms {
+            (1..=2).filter(|_| now_ms < 320).for_each(|number| drop(balance(&mut stage, number)));
+            stage.pass(1);
+            for asked in stage.all_asked(MONEY) {
+                count += usize::from((256..320).contains(&now_ms));
+                open.push_back((now_ms + answer_ms, asked));
+            }
+            while let Some((_, asked)) = open.pop_front_if(|(due_ms, _)| *due_ms <= now_ms) {
+                show(&mut stage, &asked, &[[1, 1], [2, 2]]);
+            }
+        }
+        count
+    };
+    assert_eq!([2, 18, 40, 2].map(&mut messages_after), [16, 8, 4, 16]);
+}
