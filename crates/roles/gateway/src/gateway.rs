@@ -347,7 +347,7 @@ impl Gateway {
                 group.hear(self.caller.reached_ms(name), &self.config.network);
                 if self.config.rulebook.gives_verdicts(&self.config.network, name) {
                     let singles = self.caller.pulse(name).map_or(0, |pulse| pulse.pending);
-                    self.group(name).expect_cut(singles);
+                    self.group(name).expect_cut(singles, host.uptime_ms());
                 }
                 if let Some(pulse) = self.caller.pulse(name) {
                     self.homes.hear_pulse(host, &self.config.network, name, pulse.revision);

@@ -69,8 +69,11 @@ impl Group {
 
     /// Notes that a ledger which runs contracts has so many `singles` waiting. If it were given up during their cut,
     /// all those would be sent again, and their copies would fill the next block.
-    pub(crate) fn expect_cut(&mut self, singles: u64) {
-        self.cut_ms = (singles.saturating_mul(CUT_US_PER_SINGLE) / 1000).min(MAX_CUT_MS);
+    ///
+    /// A leader may end its cut before its followers do, so only one that hears its majority shows that the cut is over.
+    pub(crate) fn expect_cut(&mut self, singles: u64, now_ms: u64) {
+        let under_way_ms = if self.heard_ms < now_ms { self.cut_ms } else { 0 };
+        self.cut_ms = (singles.saturating_mul(CUT_US_PER_SINGLE) / 1000).clamp(under_way_ms, MAX_CUT_MS);
     }
 
     /// Notes that a leader which hears its majority answered a ping at `reached_ms`.

@@ -227,6 +227,30 @@ impl RawSend {
 
     /// Asks whether the transaction has landed in another wrapper, and for the details that a status has no room for.
     fn inquire(self, reason: Reason) -> Plan {
+        if reason != Reason::AlreadyExists {
+            return self.inquire_in_full(reason);
+        }
+        // Repeats come by the thousand when a gateway is lost, and need no details.
+        let question = request(&Query::HasLanded { hash: self.transaction.decoded.hash });
+        Plan::ask(self.chain.ledger, question, move |heard| {
+            let height = self.height_of_failure(&heard);
+            match answer_in(heard) {
+                Ok(Answer::Landed(true)) => Ok(self.landed_in_another_wrapper(height)),
+                Ok(Answer::Landed(false)) => Ok(self.inquire_in_full(reason)),
+                _ => Err(ApiError::OutcomeUnknown),
+            }
+        })
+    }
+
+    /// The last block at whose cut the wrapper fails, by what was `heard` after it had ended.
+    fn height_of_failure(&self, heard: &Heard) -> u64 {
+        match heard {
+            Ok(Response::Queried { as_of, .. }) => as_of.height.saturating_add(self.is_nonce_used.into()),
+            _ => 0,
+        }
+    }
+
+    fn inquire_in_full(self, reason: Reason) -> Plan {
         let RawTransaction { hash, from, .. } = self.transaction.decoded;
         let details = match reason {
             Reason::AlreadyExists | Reason::NotFound | Reason::Held => {
@@ -241,12 +265,7 @@ impl RawSend {
         let questions = queries.map(|query| (self.chain.ledger, self.chain.request(&query))).collect();
         let judge = move |heard: Vec<Heard>| {
             let bytes = heard.iter().map(encoded_bytes).sum();
-            let height = match heard.first() {
-                Some(Ok(Response::Queried { as_of, .. })) => {
-                    as_of.height.saturating_add(self.is_nonce_used.into())
-                }
-                _ => 0,
-            };
+            let height = heard.first().map_or(0, |first| self.height_of_failure(first));
             let mut answers = heard.into_iter().map(|it| answer_in(it).ok());
             match answers.next().flatten() {
                 Some(Answer::Landed(true)) => return Ok(self.landed_in_another_wrapper(height)),

@@ -372,6 +372,35 @@ fn a_ledger_may_be_silent_for_as_long_as_its_cut_takes_and_no_longer() {
 }
 
 #[test]
+fn a_cut_is_over_only_once_its_leader_hears_a_majority_again() {
+    for (has_heard_majority, is_given_up) in [(false, false), (true, true)] {
+        let (mut scene, save) = Scene::sending();
+        scene.stage.judge(&save, &Ok(PENDING));
+        *scene.stage.pending(MONEY) = 24_000;
+        scene.stage.cut_off(MONEY, &[2]);
+        scene.stage.pass(500);
+        *scene.stage.pending(MONEY) = 0;
+        scene.stage.pass(if has_heard_majority { 100 } else { 0 });
+        *scene.stage.hears_majority(MONEY) = false;
+        scene.stage.pass(700);
+        assert_eq!(scene.answer(), is_given_up.then_some(Err(ApiError::OutcomeUnknown)));
+    }
+}
+
+#[test]
+fn a_repeat_costs_its_ledger_two_questions() {
+    let too_low = Status::Failed(Failure::at(1, MONEY, Reason::AlreadyExists));
+    let mut scene = Scene::after_cut(EthMethod::Send(transaction().into()), too_low);
+    let questions = std::cell::Cell::new(0);
+    let response = |query| {
+        questions.set(questions.get() + u32::from(!matches!(query, Query::UsedNonces(_))));
+        Some(after_earlier_landing(query))
+    };
+    (0..3).for_each(|_| scene.respond(response));
+    assert_eq!((scene.answer(), questions.get()), (Some(its_hash()), 2));
+}
+
+#[test]
 fn each_repeat_gets_its_hash_though_one_cut_ends_more_than_the_queue_of_reads_holds() {
     let (mut scene, first) = Scene::sending();
     scene.stage.judge(&first, &Ok(PENDING));

@@ -86,6 +86,7 @@ struct Leader {
     is_up: bool,
     /// Whether it takes calls, but answers no ping.
     is_held_up: bool,
+    hears_majority: bool,
     /// The replicas that the gateway cannot reach.
     cut_off: &'static [u16],
     height: u64,
@@ -154,6 +155,7 @@ impl Stage {
             stamp: Stamp::default(),
             is_up: true,
             is_held_up: false,
+            hears_majority: true,
             cut_off: &[],
             height: 0,
             slot: 0,
@@ -351,6 +353,10 @@ impl Stage {
         self.leader(group).is_held_up = is_held_up;
     }
 
+    pub(crate) fn hears_majority(&mut self, group: Name) -> &mut bool {
+        &mut self.leader(group).hears_majority
+    }
+
     pub(crate) fn cut_off(&mut self, group: Name, replicas: &'static [u16]) {
         self.leader(group).cut_off = replicas;
     }
@@ -372,6 +378,7 @@ impl Stage {
             stamp,
             is_up: true,
             is_held_up: false,
+            hears_majority: true,
             cut_off: old.cut_off,
             height: old.height,
             inbox: Vec::new(),
@@ -482,7 +489,8 @@ impl Stage {
             }
             Message::Ping { .. } if leader.is_held_up => {}
             Message::Ping { .. } => {
-                let (stamp, pulse) = (
+                let (can_serve, stamp, pulse) = (
+                    leader.hears_majority,
                     leader.stamp,
                     Pulse {
                         pending: leader.pending,
@@ -499,7 +507,7 @@ impl Stage {
                         term: stamp.session,
                         stamp,
                         forgotten: Vec::new(),
-                        can_serve: true,
+                        can_serve,
                         pulse,
                     },
                 );
