@@ -113,7 +113,7 @@ fn a_leader_whose_answers_take_long_gets_fewer_messages_until_it_is_quick_again(
         let mut open = std::collections::VecDeque::new();
         let mut count = 0;
         for now_ms in 0..320 + answer_ms {
-            (1..=2).filter(|_| now_ms < 320).for_each(|number| drop(balance(&mut stage, number)));
+            (1..=2).filter(|_| now_ms < 320).for_each(|number| _ = balance(&mut stage, number));
             stage.pass(1);
             for asked in stage.all_asked(MONEY) {
                 count += usize::from((256..320).contains(&now_ms));
