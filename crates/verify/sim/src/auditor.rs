@@ -23,6 +23,15 @@ pub struct Auditor {
     posted: BTreeMap<BundleId, (CallId, SignedBundle)>,
 }
 
+/// A read of a balance whose answer has yet to be taken.
+pub struct OpenRead {
+    /// For [`Story::has_answer`].
+    pub call: CallId,
+    ledger: Name,
+    account: Address,
+    asked_ms: u64,
+}
+
 impl Auditor {
     /// Sends a bundle, which must be acknowledged.
     pub fn send(&mut self, story: &mut Story, signed: SignedBundle) -> BundleId {
@@ -70,8 +79,20 @@ impl Auditor {
         ledger: Name,
         account: Address,
     ) -> Result<Reading<u64>, ApiError> {
+        let read = self.begin_read(story, ledger, account);
+        self.finish_read(story, read)
+    }
+
+    /// The first half of that, in which no time passes.
+    pub fn begin_read(&self, story: &mut Story, ledger: Name, account: Address) -> OpenRead {
         let asked_ms = EPOCH_MS + story.now_ms();
-        story.ask(0, GetBalance { ledger, account }).inspect(|it| {
+        OpenRead { call: story.begin(0, GetBalance { ledger, account }), ledger, account, asked_ms }
+    }
+
+    /// The second half, which waits for the answer.
+    pub fn finish_read(&mut self, story: &mut Story, read: OpenRead) -> Result<Reading<u64>, ApiError> {
+        let OpenRead { call, ledger, account, asked_ms } = read;
+        story.answer::<GetBalance>(call).inspect(|it| {
             self.note(
                 story,
                 asked_ms,

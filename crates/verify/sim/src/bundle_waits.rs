@@ -7,11 +7,12 @@
 //! up by lasting: once no fault on its groups begins or ends, it must land within [`LANDS_WITHIN_MS`].
 //!
 //! With rounds, a probe that is sent to a network in which all is well must land within [`in_rounds_ms`].
+//! One ledger that is merely slow may add [`BESIDE_SLOW_LEDGER_MS`] to a probe that does not touch it.
 
 use std::{collections::BTreeMap, mem};
 
 use sb_ledger::BlockSize;
-use sb_protocol::{BundleId, Name, NodeId};
+use sb_protocol::{BundleId, Name, NodeId, format::since};
 
 use crate::{
     Check, Waits,
@@ -29,6 +30,8 @@ const LANDS_WITHIN_MS: u64 = 3000;
 const SETTLED_AFTER_MS: u64 = 2000;
 /// What the short stalls of processes may add to a probe in rounds.
 const STALLS_MS: u64 = 100;
+/// A single that meets a slow ledger's bundle at the cut keeps its own ledger's next block from opening for so long.
+const BESIDE_SLOW_LEDGER_MS: u64 = 300;
 /// A probe whose groups fall ill counts with its wait so far, if that is this much over a slot.
 const TELLING_MS: u64 = 1000;
 /// A ledger whose time is off by more than this share of a slot is a slow ledger (rule 8).
@@ -40,6 +43,8 @@ pub(crate) struct BundleWaits {
     pub(crate) waits: BTreeMap<u64, Waits>,
     /// Those of them that met rounds, and nothing amiss in the whole network.
     pub(crate) in_rounds: Waits,
+    /// Those that met rounds, and nothing amiss but one slow ledger.
+    pub(crate) beside_slow_ledger: Waits,
     /// When the network was last seen without rounds, or with something amiss.
     unsettled_ms: u64,
     /// The revision that it had at the last look.
@@ -81,10 +86,13 @@ impl BundleWaits {
             };
             let is_timed = self.is_timed(world, monitor, id, probe);
             let is_in_rounds = is_timed && self.unsettled_ms + SETTLED_AFTER_MS <= sent_ms;
-            if is_in_rounds && wait.ms > in_rounds_ms(world) {
+            let is_beside_slow = slow_ledger(world).is_some();
+            let most_ms = in_rounds_ms(world) + if is_beside_slow { BESIDE_SLOW_LEDGER_MS } else { 0 };
+            if is_in_rounds && wait.ms > most_ms {
+                let place = if is_beside_slow { "beside a slow ledger" } else { "to a healthy network" };
                 world.breach(
                     Check::BundleWait,
-                    format!("{id} is late for rounds: sent at {sent_ms} ms to a healthy network"),
+                    format!("{id} is late for rounds: sent at {sent_ms} ms {place}"),
                 );
             } else if is_timed
                 && slot_ms == 1000
@@ -99,7 +107,7 @@ impl BundleWaits {
                 continue;
             }
             if is_in_rounds {
-                self.in_rounds.note(wait);
+                if is_beside_slow { &mut self.beside_slow_ledger } else { &mut self.in_rounds }.note(wait);
             }
             if is_timed || wait.ms > slot_ms + TELLING_MS {
                 self.waits.entry(slot_ms).or_default().note(wait);
@@ -127,13 +135,15 @@ impl BundleWaits {
     fn note_unrest(&mut self, world: &World, monitor: &Monitor) {
         let is_revised = mem::replace(&mut self.revision, world.network.revision) != self.revision;
         let is_well = |id| world.node(id).undisturbed_since_ms.is_some() && world.node(id).is_informed;
+        let (slow, mut others) = (slow_ledger(world), world.all_ids());
+        others.retain(|id| Some(id.group) != slow);
         let is_settled = world.has_rounds()
             && !is_revised
             && world.changing.is_empty()
             && world.liar.is_none()
             && !world.plan.rush_ms.as_ref().is_some_and(|rush_ms| rush_ms.contains(&world.now_ms))
-            && monitor.has_all_been_well(world, 0)
-            && world.all_ids().into_iter().all(is_well)
+            && others.iter().copied().all(is_well)
+            && monitor.are_all_well(world, &others)
             && world.network.groups().all(|group| world.has_committed(group))
             && !self.excused_ms.values().chain(self.changed_ms.values()).any(|&at_ms| at_ms == world.now_ms);
         if !is_settled {
@@ -161,6 +171,15 @@ impl BundleWaits {
 fn in_rounds_ms(world: &World) -> u64 {
     let commit_ms = 2 * (world.network.delay_ms + 1) + world.plan.disk_ms;
     2 * world.round_ms + 3 * 8 * commit_ms + if world.short_stalls_one_in.is_some() { STALLS_MS } else { 0 }
+}
+
+/// The ledger whose slowness is the only fault now, if the others' bundles must not wait for it. They do in format 11,
+/// and where its votes take several slots.
+fn slow_ledger(world: &World) -> Option<Name> {
+    let slow = world.plan.slow_ledger.as_ref()?;
+    let is_passed = world.format >= since::OVERLAPPING_ROUNDS && world.network.slot_ms == 1000;
+    (is_passed && (slow.during_ms.start..slow.alone_until_ms()).contains(&world.now_ms))
+        .then_some(slow.ledger)
 }
 
 /// Its ledgers and its builder group.

@@ -9,6 +9,7 @@ use crate::{
     Change,
     dice::Dice,
     liar::Lying,
+    slow_ledger::{SlowLedger, Slowness},
     world::{Conditions, LongStall, World},
 };
 
@@ -123,6 +124,9 @@ enum Ailment {
     SlowDisk {
         ms: u64,
     },
+    Far {
+        ms: u64,
+    },
     SlowChecks {
         ms: u64,
     },
@@ -203,6 +207,12 @@ impl Faults {
                 ));
             }
         }
+        if let Some(slow) = world.plan.slow_ledger.clone() {
+            self.next_ms = self.next_ms.max(slow.alone_until_ms());
+            if world.now_ms == slow.during_ms.start {
+                self.slow_down(world, &slow);
+            }
+        }
         if world.now_ms >= self.next_ms && !world.plan.faults.is_empty() {
             self.next_ms = world.now_ms + self.dice.within(1..=2 * world.plan.fault_gap_ms);
             let kind = self.dice.pick(&world.plan.faults);
@@ -218,6 +228,14 @@ impl Faults {
         {
             self.strike(world, kind);
         }
+    }
+
+    fn slow_down(&mut self, world: &mut World, slow: &SlowLedger) {
+        let ailment = match slow.slowness {
+            Slowness::Disks { ms } => Ailment::SlowDisk { ms },
+            Slowness::Far { ms } => Ailment::Far { ms },
+        };
+        self.add(world, Fault { nodes: world.members(slow.ledger), ailment, until_ms: slow.during_ms.end });
     }
 
     /// Stops a ledger that is between a vote and its certificate, if any is, for as long as there are faults.
@@ -481,6 +499,7 @@ impl Fault {
             }
             Ailment::HardOfHearing { loss_percent } => conditions.inward_loss_percent = loss_percent,
             Ailment::SlowDisk { ms } => conditions.slow_disk_ms = ms,
+            Ailment::Far { ms } => conditions.far_ms = ms,
             Ailment::SlowChecks { ms } => conditions.slow_checks_ms = ms,
             Ailment::Skew { ms } => conditions.skew_ms = ms,
             Ailment::Veto { percent } => conditions.not_now_percent = percent,

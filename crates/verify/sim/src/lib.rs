@@ -11,6 +11,7 @@
 //! | `evm` | in some seeds, ledgers that run a shop in Solidity |
 //! | `faults` | crashes, power loss, pauses, long stalls, cuts, bad links, bad disks, clock jumps, vetoes and lying archives |
 //! | `wrong_clocks` | in some seeds, clocks that are off by up to years, or a week with every machine off |
+//! | `slow_ledger` | in some seeds with rounds, one ledger that has slow disks or is far away, at first with no other fault |
 //! | `liar` | has one ledger, builder group or gateway alter, withhold, replay and invent messages |
 //! | `operator` | replaces machines, adds replicas, ledgers and builder groups, restarts, overrides and restores; some nodes miss a change, and old machines come back |
 //! | `archived`, `given_up` | work out what an override or a restore may have taken back |
@@ -44,6 +45,7 @@ mod operator;
 mod outcome;
 mod plan;
 mod run;
+mod slow_ledger;
 mod story;
 mod waits;
 mod world;
@@ -56,7 +58,7 @@ use std::{
     thread,
 };
 
-pub use auditor::Auditor;
+pub use auditor::{Auditor, OpenRead};
 pub use disaster::Ending;
 pub use evm::RawCall;
 pub use faults::FaultKind;

@@ -177,12 +177,9 @@ impl Monitor {
         self.caught_up_ms.get(&id).copied().filter(|&caught_up_ms| caught_up_ms > undisturbed_ms)
     }
 
-    /// Whether every replica and archive has been well for `duration_ms`.
-    pub(crate) fn has_all_been_well(&self, world: &World, duration_ms: u64) -> bool {
-        let mut ids = world.all_ids().into_iter().filter(|id| !id.is_gateway());
-        ids.all(|id| {
-            self.well_since_ms(world, id).is_some_and(|since_ms| since_ms + duration_ms <= world.now_ms)
-        })
+    /// Whether every replica and archive among `ids` is well.
+    pub(crate) fn are_all_well(&self, world: &World, ids: &[NodeId]) -> bool {
+        ids.iter().filter(|id| !id.is_gateway()).all(|&id| self.well_since_ms(world, id).is_some())
     }
 
     /// Whether `group` has been healthy for `sent` so far, and its gateways sound.

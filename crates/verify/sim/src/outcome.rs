@@ -118,6 +118,8 @@ pub struct Tally {
     pub healthy_bundles: BTreeMap<u64, Waits>,
     /// Those of them that met rounds, in a network in which all was well.
     pub bundles_in_rounds: Waits,
+    /// Those that met rounds, in a network in which only some other ledger was slow.
+    pub bundles_beside_slow_ledger: Waits,
     /// How often a status was *pruned*.
     pub pruned_statuses: u64,
     /// The steps that landed, by action.
@@ -156,6 +158,7 @@ impl Tally {
             self.healthy_bundles.entry(slot_ms).or_default().add(waits);
         }
         self.bundles_in_rounds.add(other.bundles_in_rounds);
+        self.bundles_beside_slow_ledger.add(other.bundles_beside_slow_ledger);
         self.pruned_statuses += other.pruned_statuses;
         merge(&mut self.actions, other.actions);
         merge(&mut self.failures, other.failures);
@@ -187,6 +190,7 @@ impl fmt::Display for Tally {
             writeln!(f, "bundles: in slots of {slot_ms} ms, {}\n         {waits}", waits.in_slots(slot_ms))?;
         }
         writeln!(f, "rounds:  {}", self.bundles_in_rounds)?;
+        writeln!(f, "beside a slow ledger: {}", self.bundles_beside_slow_ledger)?;
         let hours = self.simulated_ms as f64 / 3_600_000.0;
         write!(f, "{seeds} seeds, {hours:.2} simulated hours, {transactions} transactions, ")?;
         write!(f, "{} singles held to 2 s, {pruned_statuses} statuses pruned", healthy_singles.count())

@@ -26,6 +26,7 @@ use crate::{
     faults::FaultKind,
     liar::{LiarPlan, LiarRole, Lie},
     operator::Change,
+    slow_ledger::{self, SlowLedger},
     world::history::StoreFault,
     // Gain: every seed tests wrong clocks, and not one in twenty. The gain in bugs found was not measured. Off
     // because ordinary seeds should mostly test ordinary faults. Turn it on after a change to time or expiry.
@@ -127,6 +128,11 @@ pub struct Focus {
     /// Have every seed's clients send 13,000 bundles within one slot, and aim a fault at the link that takes them.
     #[arg(long, conflicts_with_all = ["evm", "liar", "retention_s", "wrong_clocks"])]
     pub rush: bool,
+    // Gain: every seed has rounds and links that overlap for long, and not one in ten of those with rounds. Off because
+    // the other faults then begin late. Turn it on after a change to rounds. Journal: journal/rounds-that-do-not-wait.md.
+    /// Have one ledger of every seed be slow or far away for a while, at first with no other fault.
+    #[arg(long, conflicts_with_all = ["rush", "wrong_clocks"])]
+    pub slow_ledger: bool,
 }
 
 /// One seed's run, in outline.
@@ -167,6 +173,7 @@ pub(crate) struct Plan {
     pub(crate) traders_percent: u64,
     /// When clients send a rush of bundles.
     pub(crate) rush_ms: Option<Range<u64>>,
+    pub(crate) slow_ledger: Option<SlowLedger>,
     pub(crate) faults: Vec<FaultKind>,
     /// The mean time between two faults.
     pub(crate) fault_gap_ms: u64,
@@ -242,6 +249,7 @@ impl Plan {
             singles_percent: dice.pick(&[20, 50, 80]),
             traders_percent: Dice::new(seed, "traders").pick(&[0, 0, 70]),
             rush_ms: None,
+            slow_ledger: None,
             faults: dice.some_of(kinds.copied().take(FaultKind::Stall as usize), share_of_faults),
             fault_gap_ms: dice.pick(&[250, 700, 700, 2000]),
             has_hang_ups: focus.hang_ups,
@@ -263,6 +271,7 @@ impl Plan {
         .with_rush(focus)
         .with_rounds(focus)
         .with_batches(focus)
+        .with_slow_ledger(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -291,6 +300,7 @@ impl Plan {
             singles_percent: 0,
             traders_percent: 0,
             rush_ms: None,
+            slow_ledger: None,
             faults: Vec::new(),
             fault_gap_ms: 0,
             changes: Vec::new(),
@@ -452,6 +462,19 @@ impl Plan {
         }
     }
 
+    /// It has dice of its own, and leaves alone a seed that was narrowed. The storm is longer, since other faults begin late.
+    fn with_slow_ledger(mut self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "slow ledger");
+        let is_free = focus.faults.is_none() && focus.fault_kinds.is_none() && focus.changes.is_none();
+        let is_plain = self.episode.is_none() && self.rush_ms.is_none() && !self.has_long_outage;
+        let has_rounds = self.round_ms > 0 && self.network.builders.len() == 1;
+        if dice.percent(10) && is_free && is_plain && has_rounds || focus.slow_ledger {
+            self.storm_ms += slow_ledger::ALONE_MS;
+            self.slow_ledger = Some(SlowLedger::draw(dice, &self.network, self.storm_ms));
+        }
+        self
+    }
+
     fn narrowed(mut self, focus: &Focus) -> Self {
         let Focus { faults, changes, delay_ms, .. } = focus.clone();
         if let Some(delay_ms) = delay_ms {
@@ -470,6 +493,7 @@ impl Plan {
         };
         self.faults.is_empty()
             && !self.has_long_outage
+            && self.slow_ledger.is_none()
             && self.episode.is_none()
             && !self.changes.iter().any(loses_machines)
     }
@@ -532,6 +556,7 @@ impl fmt::Display for Plan {
             .try_for_each(|calls| write!(f, "; a short stall in {calls} calls"))?;
         self.batches_until_ms.iter().try_for_each(|close_ms| write!(f, "; batches until {close_ms} ms"))?;
         self.rush_ms.iter().try_for_each(|rush_ms| write!(f, "; a rush at {rush_ms:?} ms"))?;
+        self.slow_ledger.iter().try_for_each(|slow| write!(f, "; {slow:?}"))?;
         self.episode.iter().try_for_each(|episode| write!(f, "; {episode:?}"))?;
         self.liar.iter().try_for_each(|liar| write!(f, "; {liar}"))
     }

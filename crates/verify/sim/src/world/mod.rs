@@ -488,6 +488,8 @@ impl World {
         let &Conditions { loss_percent, repeat_percent, delay_ms, jitter_ms, .. } = conditions;
         let inward_loss_percent = self.nodes[place].conditions.inward_loss_percent;
         let way_ms = self.delays_ms.as_ref().map_or(self.network.delay_ms, |delays_ms| delays_ms(id, to));
+        let far_ms = conditions.far_ms + self.nodes[place].conditions.far_ms;
+        let way_ms = way_ms + if id.group == to.group { 0 } else { far_ms };
         for _ in 0..=u8::from(self.dice.percent(repeat_percent)) {
             if !self.dice.percent(loss_percent) && !self.dice.percent(inward_loss_percent) {
                 let chance_ms = self.dice.below(2) + self.dice.mostly_small(jitter_ms);

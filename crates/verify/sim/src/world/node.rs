@@ -32,6 +32,8 @@ pub(crate) struct Conditions {
     pub(crate) delay_ms: u64,
     /// The most extra delay of any one message.
     pub(crate) jitter_ms: u64,
+    /// The extra delay of all that passes between it and any other group, both ways.
+    pub(crate) far_ms: u64,
     pub(crate) slow_disk_ms: u64,
     pub(crate) slow_checks_ms: u64,
     pub(crate) skew_ms: i64,

@@ -40,7 +40,7 @@ impl Overheard {
 }
 
 /// How the end of the link at `height` lists the bundle `id`.
-fn listed(scene: &mut Scene, (ledger, height): (Name, u64), id: BundleId) -> Vec<Decision> {
+pub(super) fn listed(scene: &mut Scene, (ledger, height): (Name, u64), id: BundleId) -> Vec<Decision> {
     let question = GetSettledCertificate { group: BUILDER, height, ledger, disowned: false };
     let end = scene.story.ask(0, question).unwrap();
     let rounds = scene.story.ask(0, GetSettledRounds { group: BUILDER, height, ledger }).unwrap();

@@ -6,6 +6,7 @@ mod cuts;
 mod early;
 mod funding;
 mod late_messages;
+mod overlaps;
 mod steps;
 mod stragglers;
 mod waits;
