@@ -48,6 +48,11 @@ The silent ledger may know three things that the group has forgotten: how a link
 | Tell the followers how far the untrusted archives have come. | No. Any follower answers a gateway's poll, and would tell the failures. |
 | Open a link beside one that is held for the silent ledger. | Not tried. It changes rule 4, and the other ledgers would hold that link's keys for good. So the wait stays there. |
 
+**[Links that overlap](rounds-that-do-not-wait.md) do not end that wait.** This was reasoned from the code, and not tried. The group may neither close nor end the link that it holds for the silent ledger, since that ledger may have been told another end.
+Links end in order and only three may be unended, so the other bundles would get two more slots, with no receipts, and then wait as before. To go further, links must end out of order. The model shows what that breaks (`end_out_of_order`):
+the record log is written and pruned by rising numbers, and receipts and retention go by the oldest unended link. The healthy ledgers' blocks of that slot would also stay unfinalized, and their keys held, until the ledger is back.
+So a cure needs a link that is set aside before its end, and a model check of that together with the doubt.
+
 Operators' commands still go by the trusted archives. Otherwise `leave --even-if-down` would end the doubt without anyone's word that no disk is old.
 
 The model check leaves out each part of the rule in turn, and finds a link that is decided again or a false failure each time. With the whole rule it finds only what was meant to be given up: a bundle that no ledger remembers can end otherwise than it was told.
