@@ -531,7 +531,10 @@ impl Slot {
         }
         let rounds = &mut self.rounds;
         let Some((asked_ms, answered)) = rounds.questions.answered(ledger, question) else { return };
-        rounds.patience.note_answer(world.cx, ledger, question, asked_ms);
+        // A ledger turns an offer down without a commit, so that would make a slow one look quick.
+        if !matches!((question, &response), (Question::Offer(_), Response::Missed)) {
+            rounds.patience.note_answer(world.cx, ledger, question, asked_ms);
+        }
         match (answered, question) {
             (Answered::Late { decision }, _) => {
                 // It may have taken the offer only after the decision had come.

@@ -218,15 +218,11 @@ impl Slot {
             rounds.length.note(cx.host.uptime_ms() - round.begun_ms);
         }
         let slow = rounds.patience.slow_voters(cx, offered.iter().copied());
-        // What was left behind for a slow ledger is all that ledger's, so nobody can settle any of it soon.
-        if round.whole.is_none() && (round.is_new || slow.is_empty()) {
+        if round.whole.is_none() {
+            // A ledger whose parts all await a slow one has nothing to settle soon.
+            let quick = cx.core().recent(number).expect("it is open").ledgers_apart_from(&slow).collect();
             let within_ms = 2 * (rounds.patience.young_ms(cx) + rounds.patience.commit_ms());
-            rounds.contention.expect(
-                cx,
-                number,
-                offered.into_iter().filter(|it| !slow.contains(it)).collect(),
-                within_ms,
-            );
+            rounds.contention.expect(cx, number, quick, within_ms);
         }
         let voting = Voting::new(cx, number, Some(round.proposed_ms), slow);
         rounds.open.insert(number, (round, voting));
