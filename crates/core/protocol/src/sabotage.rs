@@ -131,6 +131,18 @@ pub enum Bug {
     EarlySinglesStarveParts,
     /// A client's read leaves out the early singles.
     ReadOmitsEarlySingles,
+    /// A slot's link of rounds opens only once the last has ended.
+    LinkWaitsForLastEnd,
+    /// A ledger hears nothing of a round until all its parts in that are decided.
+    NoInstalments,
+    /// An end also lists as void what a later round has committed, if the earlier one is decided last.
+    EndGoesByLastDecided,
+    /// A round that is decided after the next link has opened counts for that link.
+    RoundAddedToNewestLink,
+    /// A builder's new leader carries on with only the newest of the open rounds.
+    NewLeaderResumesNewestOnly,
+    /// A bundle fails for lack of what an open round credits, which its ledger has yet to hold.
+    FailBeforeOpenRoundsCredit,
     /// A constant minus a slot is given the range of a constant plus it.
     EvmMinusAsPlus,
     /// A part reaches one slot in two ways, and the counter behind either may still move.
@@ -199,7 +211,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every deliberate bug but those of [`Bug::IN_EVM_GUARDS`].
-    pub const ALL: [Self; 61] = [
+    pub const ALL: [Self; 67] = [
         Self::SinglesIgnoreHolds,
         Self::SpendOpenCredit,
         Self::CommitOnAnyVote,
@@ -261,6 +273,12 @@ impl Bug {
         Self::EarlySingleOutlivesExpiry,
         Self::EarlySinglesStarveParts,
         Self::ReadOmitsEarlySingles,
+        Self::LinkWaitsForLastEnd,
+        Self::NoInstalments,
+        Self::EndGoesByLastDecided,
+        Self::RoundAddedToNewestLink,
+        Self::NewLeaderResumesNewestOnly,
+        Self::FailBeforeOpenRoundsCredit,
     ];
 
     /// The flaws in how an EVM ledger holds parts, which its fuzzer must catch.

@@ -120,7 +120,8 @@ impl UnendedLink {
     /// once, so an id that was void in one round and committed in a later one is listed only as committed.
     pub(crate) fn end(mut self, network: Name, key: &GroupKey) -> Link {
         // The later round may have been added first, if the earlier stayed open for another bundle.
-        for Linked { id, .. } in &self.whole.bundles {
+        for Linked { id, .. } in self.whole.bundles.iter().filter(|_| !Bug::EndGoesByLastDecided.is_planted())
+        {
             self.void.remove(id);
         }
         for (id, ledgers) in

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use sb_group::Change;
-use sb_protocol::{Base, LinkAt, Name, RoundVote, format::since};
+use sb_protocol::{Base, LinkAt, Name, RoundVote, format::since, sabotage::Bug};
 
 use super::{Booking, BuilderEvent, BuilderState, Head, Opening};
 use crate::{UnendedLink, link::whole_number};
@@ -63,6 +63,7 @@ impl BuilderState {
     /// those of earlier slots. So if the time goes back, all that are unended must end first.
     pub fn has_room_for_link(&self, slot: u64) -> bool {
         match self.unended() {
+            Some(_) if Bug::LinkWaitsForLastEnd.is_planted() => false,
             Some(newest) => newest.slot() < slot && self.unended_links().count() < MAX_UNENDED_LINKS,
             None => self.may_open(),
         }

@@ -293,9 +293,10 @@ fn a_leader_that_was_late_for_a_while_gets_the_lead_back() {
 }
 
 /// Whether a bundle lands on the one ledger of three that is `far_ms` from all else.
-fn lands_on_a_far_ledger(far_ms: u64, stated_ms: u64) -> bool {
+fn lands_on_a_far_ledger(far_ms: u64, stated_ms: u64, round_ms: u64) -> bool {
     let network = Network { delay_ms: stated_ms, ..Story::network(&THREE_LEDGERS) };
     let mut story = Story::found(0, network, genesis(2, 1000));
+    story.set_round_ms(round_ms);
     story.delay_by(move |from, to| if (from.group == FEES) == (to.group == FEES) { 0 } else { far_ms });
     story.wait_ms(10_000);
     let bundle = pay_on(&mut story, &[CASH, FEES], 60);
@@ -306,13 +307,20 @@ fn lands_on_a_far_ledger(far_ms: u64, stated_ms: u64) -> bool {
 
 #[test]
 fn one_far_ledger_takes_bundles_if_the_usual_deadlines_or_a_stated_delay_have_room_for_it() {
-    assert!(lands_on_a_far_ledger(50, 0));
-    assert!(lands_on_a_far_ledger(130, 130));
+    for round_ms in [Story::ROUND_MS, 0] {
+        assert!(lands_on_a_far_ledger(50, 0, round_ms));
+        assert!(lands_on_a_far_ledger(130, 130, round_ms));
+    }
 }
 
-// Known issue: a few ledgers that are far from all the rest need a stated delay.
+#[test]
+fn one_very_far_ledger_takes_bundles_with_no_stated_delay() {
+    assert!(lands_on_a_far_ledger(130, 0, Story::ROUND_MS), "its bundle has not landed");
+}
+
+/// Known issue 55.
 #[test]
 #[should_panic(expected = "has not landed")]
-fn one_very_far_ledger_takes_bundles_with_no_stated_delay() {
-    assert!(lands_on_a_far_ledger(130, 0), "its bundle has not landed");
+fn one_very_far_ledger_takes_bundles_with_no_stated_delay_and_no_rounds() {
+    assert!(lands_on_a_far_ledger(130, 0, 0), "its bundle has not landed");
 }

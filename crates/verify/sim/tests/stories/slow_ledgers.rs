@@ -47,9 +47,7 @@ fn slow_down_cash(story: &mut Story, disk_ms: u64) {
     story.members(CASH).into_iter().for_each(|id| story.slow_disk(id, disk_ms));
 }
 
-/// Known issue 837.
 #[test]
-#[should_panic(expected = "its bundles still wait")]
 fn bundles_land_on_a_ledger_whose_every_write_takes_450_ms() {
     let mut story = start(0);
     slow_down_cash(&mut story, 450);
@@ -62,9 +60,7 @@ fn bundles_land_on_a_ledger_whose_every_write_takes_450_ms() {
     assert!(!tally.contains_key("pending"), "after 15 s its bundles still wait: {tally:?}");
 }
 
-/// Known issue 701.
 #[test]
-#[should_panic(expected = "other ledgers' bundles wait for it")]
 fn a_ledger_with_slow_disks_delays_no_bundle_that_does_not_touch_it() {
     let mut story = start(0);
     slow_down_cash(&mut story, 250);

@@ -4,7 +4,7 @@ use sb_client::api::{GetPart, GetReceipt};
 use sb_group::{Message, Response};
 use sb_host::Point;
 use sb_ledger::StandardPolicy;
-use sb_protocol::{BundleId, Decision, Name, NodeId, PartStatus, Status, Step};
+use sb_protocol::{BundleId, Decision, Name, NodeId, PartStatus, Status, Step, action::kind::PAYMENTS};
 use sb_sim::{Auditor, Story};
 
 use super::{BALANCE, PROMPT_MS, ROUND_MS, Scene, USERS, late_messages::listed};
@@ -14,6 +14,7 @@ use crate::{
     genesis,
     machines::{boot, kill},
     messages::{is_offer, is_vote},
+    sale::TIPS,
 };
 
 /// A user who has no money.
@@ -47,8 +48,12 @@ impl Scene {
         self.story.members(TICKETS).into_iter().for_each(|id| self.story.slow_disk(id, disk_ms));
     }
 
+    /// It keeps only its last vote, and says *missed* if it is asked again for an earlier one. That is lost too.
     fn lose_votes_of_tickets(&mut self) {
-        self.story.lose(|_, from, _, message| from.group == TICKETS && is_vote(message));
+        self.story.lose(|_, from, _, message| {
+            let is_missed = matches!(message, Some(Message::Answer { response: Response::Missed, .. }));
+            from.group == TICKETS && (is_vote(message) || is_missed)
+        });
     }
 
     fn unended_links(&mut self) -> u64 {
@@ -87,16 +92,18 @@ fn the_next_slots_bundles_land_while_a_slow_vote_keeps_the_last_link_from_ending
     scene.slow_down_tickets(300);
     scene.keep_buying(3000);
     scene.story.wait_ms(2000);
-    scene.story.wait_until_slot_age(500);
-    let slow = scene.buy_another();
+    scene.story.wait_until_slot_age(850);
+    let (slow, quick) = (scene.buy_another(), scene.pay(0, 1, &[CASH, FEES]));
+    scene.applied_within(quick, PROMPT_MS);
+    let receipt = scene.story.begin(0, GetReceipt { id: quick });
     scene.story.wait_until_slot_age(0);
     assert!(matches!(scene.story.status(slow), Status::Pending(_)), "the story needs a late vote");
 
     let later = scene.lands_within(PROMPT_MS);
     assert_eq!(scene.unended_links(), 2);
     assert_eq!(scene.applied_within(slow, 700), later - 1, "it lands in its own link");
-    let receipt = scene.story.ask(0, GetReceipt { id: slow }).expect("it comes with that link's end");
-    assert_eq!(receipt.verify(scene.story.newest_network()), Ok(slow));
+    let receipt = scene.story.answer::<GetReceipt>(receipt).expect("it comes with that link's end");
+    assert_eq!(receipt.verify(scene.story.newest_network()), Ok(quick));
     scene.slow_down_tickets(0);
     scene.audit();
 }
@@ -112,6 +119,22 @@ fn a_ledger_with_slow_disks_lands_all_its_bundles_and_delays_no_others() {
         scene.slow_down_tickets(0);
         scene.audit();
     });
+}
+
+/// A receipt needs its link's end, and so the last vote of its slot.
+#[test]
+fn a_call_for_a_receipt_outlasts_a_slow_vote_on_another_bundle() {
+    let mut scene = Scene::new(0);
+    scene.slow_down_tickets(500);
+    scene.keep_buying(3000);
+    for _ in 0..5 {
+        scene.keep_buying(1000);
+        let id = scene.pay(0, 1, &[CASH, FEES]);
+        scene.applied_within(id, 2 * PROMPT_MS);
+        let call = scene.story.begin(0, GetReceipt { id });
+        scene.keep_buying(3000);
+        assert!(scene.story.answer::<GetReceipt>(call).is_ok(), "its receipt is in doubt");
+    }
 }
 
 /// The network file states no delay.
@@ -162,9 +185,9 @@ fn a_third_link_takes_bundles_while_the_first_still_awaits_a_vote() {
     let mut scene = Scene::new(0);
     scene.slow_down_tickets(400);
     scene.keep_buying(4000);
-    scene.story.wait_ms(3000);
+    scene.all_land_within(2000);
     scene.slow_down_tickets(0);
-    scene.story.wait_ms(1000);
+    scene.story.wait_ms(400);
     scene.lose_votes_of_tickets();
     scene.story.wait_until_slot_age(900);
     scene.buy_another();
@@ -282,20 +305,19 @@ fn an_end_lists_as_committed_what_a_round_that_was_decided_later_has_voided() {
 #[test]
 fn a_bundle_does_not_fail_for_lack_of_what_an_earlier_one_has_yet_to_be_held_for() {
     tell_each([false, true], |is_left_behind| {
-        let mut scene = Scene::new(0);
+        let network = Story::network(&[0, 1, 2].map(|number| (PAYMENTS, number)));
+        let mut scene = Scene::founded(0, network, Story::genesis(USERS, BALANCE));
         let until_ms = scene.story.now_ms() + 3 * PROMPT_MS;
         scene.story.lose(move |now_ms, from, to, message| {
             let is_base = matches!(message, Some(Message::Answer { response: Response::Base { .. }, .. }));
             let is_late = if is_left_behind {
-                from.group == TICKETS && is_base
+                from.group == TIPS && is_base
             } else {
                 to.group == CASH && is_offer(message)
             };
             is_late && now_ms < until_ms
         });
-        let mut steps = gift(&[CASH, FEES], 1, NEWCOMER);
-        steps.extend(buy_seats(Story::user(1).address(), CASH, 1, 1));
-        scene.post(1, steps);
+        scene.post(1, gift(&[CASH, FEES, TIPS], 1, NEWCOMER));
         scene.story.wait_ms(PROMPT_MS);
         scene.post(NEWCOMER, gift(&[CASH, FEES], NEWCOMER, 1));
         scene.all_land_within(3000);

@@ -79,9 +79,7 @@ fn a_checkout_that_follows_its_top_up_lands_at_once() {
     assert!(waited_ms <= 3 * PROMPT_MS, "it waits for the cut, for {waited_ms} ms");
 }
 
-/// Known issue 718.
 #[test]
-#[should_panic(expected = "it waits for that vote")]
 fn a_ledger_that_stalls_before_its_vote_delays_no_bundle_that_does_not_touch_it() {
     let mut scene = Scene::new(0);
     scene.story.lose(|_, from, _, message| from.group == CASH && is_vote(message));

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_group::Response;
-use sb_protocol::{BundleId, CheckedBundle, Name};
+use sb_protocol::{BundleId, CheckedBundle, Name, sabotage::Bug};
 
 use super::{
     super::{
@@ -77,8 +77,8 @@ impl Rounds {
     fn elsewhere<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (u64, &'a Arc<CheckedBundle>)> {
         let core = cx.core();
         let drafted = self.unlogged().map(|it| &it.draft).chain([&self.next]).flat_map(|it| &it.bundles);
-        let linked =
-            core.open_rounds().flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
+        let open = core.open_rounds().filter(|_| !Bug::FailBeforeOpenRoundsCredit.is_planted());
+        let linked = open.flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
         // A void bundle may have gone to the back of the line.
         let is_back = |it: &InLine| core.first_turn(it.turn) != it.turn;
         let in_line = linked

@@ -160,7 +160,8 @@ impl Rounds {
         for link in cx.core().unended_links() {
             decisions.extend(link.ledgers().flat_map(|(ledger, _)| link.decisions_for(ledger)));
         }
-        for open in cx.core().open_rounds() {
+        let most = if Bug::NewLeaderResumesNewestOnly.is_planted() { 1 } else { usize::MAX };
+        for open in cx.core().open_rounds().skip(cx.core().open_rounds().count().saturating_sub(most)) {
             let whole = rounds.is_whole().then(|| Deadlines::of_found_link(cx));
             let (begun_ms, runs_alone) = (cx.host.uptime_ms(), whole.is_some());
             let round = Round { slot: open.slot, begun_ms, runs_alone, whole, ..Round::default() };

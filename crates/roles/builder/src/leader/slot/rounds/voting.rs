@@ -104,6 +104,7 @@ impl Voting {
         let has_more = |&(ledger, _): &(Name, LinkAt)| {
             let decided = round.decided_parts(ledger);
             !awaited.contains(&ledger)
+                && !Bug::NoInstalments.is_planted()
                 && decided < round.parts_of(ledger).len()
                 && self.instalments.insert(ledger, decided).unwrap_or(0) < decided
         };
