@@ -198,6 +198,10 @@ impl<L: Governed> Hosted for Server<L> {
         self.committed()
     }
 
+    fn is_loading(&self) -> bool {
+        self.committed().is_none()
+    }
+
     fn member_hint(&self) -> Option<&Arc<MemberHint>> {
         self.member_hint()
     }
