@@ -15,7 +15,7 @@ test('every seat that is sold can be read', async (t) => {
   const sale = (seat) => ({ ledger: TICKETS, action: 'sell-ticket', to: alice.address, asset: 'big', amount: 2, seat })
   await assert.rejects(send(alice, sale(2 ** 32 - 1)), /no seat after 4294967295/)
   await land(alice, sale(2 ** 32 - 2))
-  assert.equal((await client.seat(TICKETS, 'big', 2 ** 32 - 1)).value.state, 'sold')
+  assert.equal((await client.seat(TICKETS, 'big', 2 ** 32 - 1)).state, 'sold')
 })
 
 test("the repeat of an order fails as reference_used, however large its down keeper's backlog is", async (t) => {

@@ -13,10 +13,21 @@ A failure was true at its moment, and is told at once. The two answers need not 
 
 **Tests.** `a_simulation_does_not_succeed_on_half_a_bundle` and `a_simulation_does_not_spend_money_twice_that_moves_between_its_ledgers`.
 
+## A change that is undone
+
+A part could succeed in both answers and fail between them. More looks make that rarer, and never rule it out. No answer has a version to compare, and one of a whole ledger or of a busy key would always differ.
+
+**Fix, from format 12.** After a first look that succeeds, each built-in ledger's leader watches the part's keys. Once all watch, the EVM ledgers are asked again. Then the watches end, and give the widest range that each key has had.
+The part must succeed on those, as it would beside open parts. So the bundle succeeds at the moment of the EVM ledger's answer, or at any while all watched. Otherwise the simulation begins again, and is in doubt after three tries.
+
+- A leader looks at the watched keys once in each turn, so execution pays nothing for it. It watches 512 keys at most, for about a second.
+- The watch begins only after a success, since one that nobody ends would take room until it expired.
+
+**Cost.** A success on several built-in ledgers takes three round trips in place of two, and four with an EVM ledger. A flood of successful simulations can use up a leader's room, and others are then in doubt.
+
+**Tests.** `a_simulation_does_not_spend_money_twice_that_moves_there_and_back`, `a_simulation_succeeds_while_its_balances_keep_changing_above_its_need`.
+
 ## What is left
 
-A part can succeed in both answers and fail between them, if the change is undone before the second. That takes two opposite changes within one call, each between two ledgers' answers.
-`a_simulation_does_not_spend_money_twice_that_moves_there_and_back` shows it, and is expected to fail. More looks make it rarer, and never rule it out.
-
-No answer has a version to compare, and one of a whole ledger or of a busy key would always differ. The way to try is for a leader to watch the part's keys between the two requests, and give the widest range that each has had.
-That needs new requests, a bound on what leaders watch, and a counterpart for EVM ledgers. It was not built.
+Two EVM ledgers are still only asked twice. An EVM leader would have to keep the claims of the part's run, and fit them again after each cut and settling. That was not built.
+`a_simulation_does_not_spend_money_twice_that_moves_between_two_evm_ledgers_and_back` is expected to fail.

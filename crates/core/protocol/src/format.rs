@@ -80,6 +80,8 @@ pub mod since {
     pub const WAITING_SAID: u16 = 12;
     /// A raw transaction that has surely failed is refused until its sender's nonce moves. A plain payment's estimate varies.
     pub const RAW_FAILURES_ARE_FINAL: u16 = 12;
+    /// A ledger's leader watches keys for a simulation.
+    pub const WATCHED_KEYS: u16 = 12;
     /// No single takes a lapsed cart early.
     pub const NO_EARLY_LAPSES: u16 = 12;
     /// Several rounds of a builder group may be open, and a link of rounds may open before the last has ended.

@@ -120,6 +120,8 @@ pub struct Gateway {
     later_keys: LaterKeys,
     /// That of the last such file.
     pub(crate) round_ms: u64,
+    /// The number of its format.
+    format: u16,
     outputs: Vec<Output>,
     pub(crate) work: Vec<(CallId, Work)>,
     seed: Seed,
@@ -159,6 +161,7 @@ impl Gateway {
             teller: TimeTeller::default(),
             kept_times: KeptTimes::default(),
             file: None,
+            format: sb_protocol::format::Format::OLDEST_RUN,
             later_keys: LaterKeys::default(),
             round_ms: 0,
             outputs: Vec::new(),
@@ -188,7 +191,7 @@ impl Gateway {
     /// Keeps the sealed network file, for a group that has been put back to before a change of its key, and so cannot
     /// judge the marks that it is shown.
     pub fn keep_file(&mut self, file: Configuration) {
-        self.round_ms = file.round_ms();
+        (self.round_ms, self.format) = (file.round_ms(), file.format_number());
         let file = Arc::new(file);
         self.later_keys.keep(&file);
         self.file = Some(file).filter(|it| !it.network.key_changes.is_empty());
@@ -287,6 +290,11 @@ impl Gateway {
             Request::WaitForOutcome(it) => self.wait_for_outcome(host, call, origin, &it)?,
             Request::WaitForHeight(it) => self.wait_for_height(host, call, origin, &it)?,
             Request::Eth(it) => self.start_eth(host, call, queued_ms, origin, it)?,
+            Request::Simulate(it) => {
+                let token = (self.format >= sb_protocol::format::since::WATCHED_KEYS).then(|| host.random());
+                let plan = plans::simulate(&self.config, it.bundle, token);
+                self.pursue(host, call, origin, plan);
+            }
             Request::GetHealth(_) => self.answer(call, Ok(Reply::GetHealth(self.health(host)))),
             Request::GetTraffic(_) => self.answer(call, Ok(Reply::GetTraffic(self.traffic()))),
             Request::Ping(_) if !self.is_ready(host) => return Err(ApiError::Unavailable),

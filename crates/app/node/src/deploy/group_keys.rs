@@ -68,7 +68,7 @@ impl Deployment {
             if has_waited && goal == KeyGoal::SecretInService {
                 tracing::warn!(
                     "the replicas of {group} and the backups have had its new key since revision {}. If one of those has been \
-                     stolen since, replace that replica or change the authority, and then run this command again",
+                     stolen since, run this command once more, after you have replaced that replica or changed the authority",
                     change.revision
                 );
             }

@@ -69,6 +69,7 @@ impl Request {
             Self::Status { ids, .. } => is_gateway && ids.len() <= Self::MAX_IDS,
             Self::Look { .. } if Bug::LookWithoutBound.is_planted() => true,
             Self::Look { keys, .. } if is_gateway => are_at_most(keys, MAX_GATEWAY_KEYS),
+            Self::Watch { keys, .. } => is_gateway && are_at_most(keys, MAX_GATEWAY_KEYS),
             Self::Look { keys, .. } | Self::LookAhead { keys } | Self::Read { keys, .. } => {
                 is_builder && are_at_most(keys, MAX_BUILDER_KEYS)
             }

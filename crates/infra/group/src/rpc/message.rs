@@ -218,6 +218,12 @@ pub enum Request {
     /// From format 12, a ledger's leader to its followers, in the cross-check of a `Query`: only the `awaited` parts put
     /// that `question` in doubt.
     QueryAwaiting { question: Bytes, awaited: Awaited },
+    /// From format 12, gateway to a ledger: note every value that these `keys` have from now on, for a short while.
+    /// A leader that watches too much already says [`Trouble::InDoubt`].
+    Watch { token: u64, keys: Vec<Key> },
+    /// Ends the `Watch` with this token. It is answered as a `Look` whose views allow for all those values, or with
+    /// [`Trouble::InDoubt`] if the leader has not watched throughout.
+    Watched(u64),
 }
 
 /// The open parts that a query waits for, where rounds overlap. Nobody had heard of a later one when the query came, and
@@ -318,7 +324,7 @@ pub enum Response {
     /// To `Read`, `Check` or `Offer`: the ledger is not at that base, and has not sealed that candidate. To `Round`: its
     /// last vote is not on that round, and it can never take it. A block takes only rounds, or only batches.
     Missed,
-    /// To `Pass`, `Settle` or `End`.
+    /// To `Pass`, `Settle`, `End` or `Watch`.
     Done,
     /// There is no answer.
     Trouble(Trouble),

@@ -152,6 +152,11 @@ impl Configuration {
         })
     }
 
+    /// The number of the format that it names.
+    pub fn format_number(&self) -> u16 {
+        self.parts().format.map_or(Format::FIRST, |it| it.number)
+    }
+
     /// The format of a group whose log has come to the revision `logged`.
     pub(crate) fn format_by(logged: Option<&Self>) -> Format {
         let named = logged.and_then(|it| it.parts().format);

@@ -13,6 +13,7 @@ use sb_client::{
 };
 use sb_group::{Request, Response};
 use sb_protocol::{BundleId, LedgerInfo, Name, Network};
+pub(crate) use simulation::simulate;
 
 use crate::GatewayConfig;
 
@@ -118,7 +119,6 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         Call::Cancel(it) => bundles::cancel(network, it.cancellation),
         Call::GetReceipt(it) => bundles::receipt(network, it.id),
         Call::GetPlaceProof(it) => bundles::place_proof(network, it.id),
-        Call::Simulate(it) => simulation::simulate(config, it.bundle),
         Call::GetBalance(it) => state::balance(network, &it),
         Call::GetTickets(it) => state::tickets(network, &it),
         Call::GetSeatOwner(it) => state::seat_owner(network, &it),
@@ -144,6 +144,7 @@ pub(crate) fn plan(config: &GatewayConfig, call: Call) -> Result<Plan, ApiError>
         | Call::WatchOutcomes(_)
         | Call::WaitForOutcome(_)
         | Call::WaitForHeight(_)
+        | Call::Simulate(_)
         | Call::GetNetwork(_)
         | Call::GetHealth(_)
         | Call::GetTraffic(_)

@@ -1,7 +1,9 @@
 //! `sb_simulate`: what each of a bundle's parts would do now.
 //!
 //! Ledgers answer at different moments, so one may show a bundle that another does not yet. A part's failure was true at its
-//! moment. But a success on several ledgers counts only if all of them repeat it, when asked after the last first answer.
+//! moment. But a success on several ledgers must hold at one moment. So the ledgers that show keys then watch them, the
+//! others are asked again meanwhile, and each watched part must succeed on all that its keys have been.
+//! Before format 12 no ledger watches, and all are asked again.
 
 use std::sync::Arc;
 
@@ -9,12 +11,15 @@ use sb_client::{
     ApiError,
     api::{Reply, Simulation},
 };
-use sb_execution::{Footprint, PartKeys, Rules, Verdict, kinds::review_refunds};
+use sb_execution::{Footprint, Key, PartKeys, Rules, Verdict, kinds::review_refunds};
 use sb_group::{Request, Response};
 use sb_protocol::{AsOf, Bundle, Failure, Name, Network, Reason, Veto};
 
 use super::{Heard, MISFIT, Plan, SHORT_ANSWER_BYTES, encoded_bytes, evm, reply};
 use crate::GatewayConfig;
+
+/// A simulation whose keys change under it begins again, so many times in all. Then it is in doubt.
+const MAX_TRIES: u64 = 3;
 
 /// Who runs a part.
 enum Runner {
@@ -36,65 +41,136 @@ struct Ran {
     result: Option<sb_eth::Simulation>,
 }
 
-pub(super) fn simulate(config: &GatewayConfig, bundle: Bundle) -> Result<Plan, ApiError> {
+/// With no `token`, no ledger is asked to watch.
+pub(crate) fn simulate(config: &GatewayConfig, bundle: Bundle, token: Option<u64>) -> Result<Plan, ApiError> {
     bundle.check_form(&config.network)?;
     config.rulebook.check(&config.network, &bundle)?;
     bundle.check_new(&config.network)?;
-    let parts = || Vec::from_iter(bundle.ledgers().into_iter().map(|it| Part::new(config, &bundle, it)));
-    let first = parts();
-    let again = (first.len() > 1).then(parts);
-    Ok(Simulator { network: config.network.clone(), bundle, unjudged: Vec::new() }.look(first, again))
+    let (config, looks) = (config.clone(), Vec::new());
+    Ok(Simulator { config, bundle, token, tries_left: MAX_TRIES, looks, success: None }.begin())
 }
 
 struct Simulator {
-    network: Arc<Network>,
+    config: GatewayConfig,
     bundle: Bundle,
-    /// The looks so far, but for one that is known to have succeeded.
-    unjudged: Vec<Look>,
+    token: Option<u64>,
+    tries_left: u64,
+    /// Those that have yet to be judged.
+    looks: Vec<Look>,
+    /// What the first has come to, if it is judged.
+    success: Option<Simulation>,
 }
 
-/// What each ledger has answered once. Each part comes with its ledger's time, if that is known.
+/// What some ledgers have answered once. Each part comes with its ledger's time, if that is known.
 struct Look {
     parts: Vec<(Option<u64>, Part)>,
     heard: Vec<Heard>,
 }
 
 impl Simulator {
-    /// Asks about the `parts`, and then about those to try `again`, unless one has failed.
-    fn look(mut self, parts: Vec<Part>, again: Option<Vec<Part>>) -> Plan {
-        let questions = parts.iter().map(|part| (part.ledger, part.request(&self.bundle))).collect();
+    fn parts(&self) -> impl Iterator<Item = Part> {
+        self.bundle.ledgers().into_iter().map(|it| Part::new(&self.config, &self.bundle, it))
+    }
+
+    /// The parts that are watched, each with the token of this try.
+    fn watched(&self) -> impl Iterator<Item = (Part, u64)> {
+        let shown = self.parts().filter(|part| matches!(part.runner, Runner::Gateway { .. }));
+        shown.filter_map(|part| Some((part, self.token?.wrapping_add(self.tries_left))))
+    }
+
+    fn begin(mut self) -> Plan {
+        (self.tries_left, self.success) = (self.tries_left - 1, None);
+        let questions = self.parts().map(|part| (part.request(&self.bundle), part)).collect();
+        self.look(questions, Self::watch)
+    }
+
+    /// Puts each question to the ledger of its part, and goes on by the `sequel`.
+    fn look(mut self, questions: Vec<(Request, Part)>, sequel: fn(Self) -> Result<Plan, ApiError>) -> Plan {
+        let (questions, parts): (_, Vec<_>) =
+            questions.into_iter().map(|(it, part)| ((part.ledger, it), part)).unzip();
         let sequel = move |heard: Vec<Heard>| {
             Ok(Plan::Time(Box::new(move |time_ms| {
                 let parts = parts.into_iter().map(|part| (time_ms(part.ledger), part)).collect();
-                self.unjudged.push(Look { parts, heard });
-                self.go_on(again)
+                self.looks.push(Look { parts, heard });
+                sequel(self)
             })))
         };
         Plan::Ask(questions, Box::new(sequel))
     }
 
-    fn go_on(mut self, again: Option<Vec<Part>>) -> Result<Plan, ApiError> {
-        let bytes = self.unjudged.iter().flat_map(|look| &look.heard).map(encoded_bytes).sum();
-        let Some(parts) = again else {
-            return Plan::compute(bytes, move || self.judge().map(Reply::Simulate));
-        };
-        if bytes <= SHORT_ANSWER_BYTES {
+    /// Follows the first look.
+    fn watch(mut self) -> Result<Plan, ApiError> {
+        if self.bundle.only_ledger().is_some() {
+            return self.conclude();
+        }
+        if self.bytes() <= SHORT_ANSWER_BYTES {
             let first = self.judge()?;
             if first.failure.is_some() {
                 return reply(Reply::Simulate(first));
             }
+            self.success = Some(first);
         }
-        Ok(self.look(parts, None))
+        let watch = |(part, token): (Part, u64)| (part.ledger, Request::Watch { token, keys: part.keys() });
+        let questions = self.watched().map(watch).collect();
+        let sequel = move |heard: Vec<Heard>| {
+            // One that has not said so may begin to watch too late.
+            if !heard.iter().all(|it| matches!(it, Ok(Response::Done))) {
+                return self.try_again();
+            }
+            let unwatched =
+                self.parts().filter(|it| self.token.is_none() || matches!(it.runner, Runner::Ledger));
+            let questions = unwatched.map(|part| (part.request(&self.bundle), part)).collect();
+            Ok(self.look(questions, Self::end_watches))
+        };
+        Ok(Plan::Ask(questions, Box::new(sequel)))
     }
 
-    /// What the first look that has not succeeded comes to, or else the last.
-    fn judge(&mut self) -> Result<Simulation, ApiError> {
-        let mut whole = Simulation::default();
-        for look in self.unjudged.drain(..) {
-            whole = judge(&self.network, &self.bundle, look)?;
-            if whole.failure.is_some() {
-                break;
+    fn end_watches(self) -> Result<Plan, ApiError> {
+        let questions = self.watched().map(|(part, token)| (Request::Watched(token), part)).collect();
+        Ok(self.look(questions, |mut simulator| {
+            let watched = simulator.looks.pop().expect("it has just looked");
+            let result = judge(&simulator.config.network, &simulator.bundle, watched);
+            // No second replica has checked those views, so no failure is told by them.
+            if result.is_ok_and(|it| it.failure.is_none()) {
+                simulator.conclude()
+            } else {
+                simulator.try_again()
             }
+        }))
+    }
+
+    fn try_again(mut self) -> Result<Plan, ApiError> {
+        if self.tries_left > 0 {
+            self.looks.clear();
+            return Ok(self.begin());
+        }
+        // A long answer has not been judged, and may be a sure failure.
+        Plan::compute(self.bytes(), move || {
+            Some(self.judge()?)
+                .filter(|it| it.failure.is_some())
+                .map(Reply::Simulate)
+                .ok_or(ApiError::InDoubt)
+        })
+    }
+
+    fn conclude(mut self) -> Result<Plan, ApiError> {
+        Plan::compute(self.bytes(), move || self.judge().map(Reply::Simulate))
+    }
+
+    fn bytes(&self) -> usize {
+        self.looks.iter().flat_map(|look| &look.heard).map(encoded_bytes).sum()
+    }
+
+    /// What the first look that has not succeeded comes to. Otherwise the success, as of each ledger's last of those looks.
+    fn judge(&mut self) -> Result<Simulation, ApiError> {
+        let mut whole = self.success.take().unwrap_or_default();
+        for look in self.looks.drain(..) {
+            let result = judge(&self.config.network, &self.bundle, look)?;
+            whole.as_of.extend(result.as_of.clone());
+            if result.failure.is_some() {
+                return Ok(Simulation { as_of: whole.as_of, ..result });
+            }
+            whole.not_shared.extend(result.not_shared);
         }
         Ok(whole)
     }
@@ -151,11 +227,14 @@ impl Part {
         Self { ledger, runner: Runner::Gateway { rules, footprint, keys } }
     }
 
+    fn keys(&self) -> Vec<Key> {
+        let Runner::Gateway { footprint, .. } = &self.runner else { return Vec::new() };
+        footprint.keys().to_vec()
+    }
+
     fn request(&self, bundle: &Bundle) -> Request {
         match &self.runner {
-            Runner::Gateway { footprint, .. } => {
-                Request::Look { keys: footprint.keys().to_vec(), patient: true }
-            }
+            Runner::Gateway { .. } => Request::Look { keys: self.keys(), patient: true },
             Runner::Ledger => evm::simulation_request(bundle),
         }
     }

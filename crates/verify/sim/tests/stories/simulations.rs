@@ -50,9 +50,68 @@ fn a_simulation_does_not_spend_money_twice_that_moves_between_its_ledgers() {
     assert!(!succeeds(false));
 }
 
-// Known issue: a change that is undone between a ledger's two answers goes unseen.
 #[test]
-#[should_panic(expected = "it has succeeded on a state that never was")]
 fn a_simulation_does_not_spend_money_twice_that_moves_there_and_back() {
     assert!(!succeeds(true), "it has succeeded on a state that never was");
+}
+
+#[test]
+fn a_simulation_succeeds_while_its_balances_keep_changing_above_its_need() {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(8, 100));
+    let (ann, bob) = (Story::user(1), Story::user(2));
+    story.wait_ms(2000);
+    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, ann.address(), SHOP, 100));
+    let bundle = story.sign(&ann, 60, steps.into()).bundle;
+    delay_questions_to(&mut story, FEES);
+    let call = story.begin(1, Simulate { bundle });
+    for _ in 0..20 {
+        give(&mut story, CASH, &bob, &ann);
+        story.wait_ms(30);
+        give(&mut story, CASH, &ann, &bob);
+    }
+    let simulation = story.answer::<Simulate>(call).unwrap();
+    assert_eq!((simulation.failure, simulation.as_of.len()), (None, 2));
+}
+
+/// Known issue 817. An EVM ledger watches nothing. Bundles move Ann's money there and back.
+#[test]
+#[should_panic(expected = "it has succeeded on a state that never was")]
+fn a_simulation_does_not_spend_money_twice_that_moves_between_two_evm_ledgers_and_back() {
+    let mut network = Story::network(&THREE_LEDGERS[..2]);
+    network.ledgers.iter_mut().for_each(|it| it.kind = sb_protocol::action::kind::EVM);
+    let mut story = Story::start_with_rounds(0, network, Story::genesis(8, 100), Story::ROUND_MS);
+    let (ann, bob) = (Story::user(1), Story::user(2));
+    // What Ann pays on one ledger, Bob pays her on the other.
+    let swap = |story: &mut Story, from, to, amount| {
+        let steps = vec![
+            Step::transfer(from, ann.address(), bob.address(), amount),
+            Step::transfer(to, bob.address(), ann.address(), amount),
+        ];
+        let mut swap = story.sign(&ann, 60, steps);
+        swap.signatures.extend(bob.sign(swap.bundle.clone()).signatures);
+        swap.hints = Default::default();
+        let id = story.send(&swap).unwrap();
+        while matches!(story.status(id), Status::Pending(_)) {
+            story.wait_ms(2);
+        }
+        assert!(matches!(story.status(id), Status::Applied { .. }), "the story needs a swap");
+    };
+    story.wait_ms(2000);
+    swap(&mut story, FEES, CASH, 50);
+    story.wait_ms(2000);
+    story.wait_until_slot_age(200);
+    let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, ann.address(), SHOP, 150));
+    let bundle = story.sign(&ann, 60, steps.into()).bundle;
+
+    delay_questions_to(&mut story, FEES);
+    let (began_ms, call) = (story.now_ms(), story.begin(1, Simulate { bundle }));
+    story.wait_ms(30);
+    swap(&mut story, CASH, FEES, 100);
+    delay_questions_to(&mut story, CASH);
+    story.wait_ms(began_ms + DETOUR_MS + 50 - story.now_ms());
+    swap(&mut story, FEES, CASH, 100);
+    assert!(
+        story.answer::<Simulate>(call).unwrap().failure.is_some(),
+        "it has succeeded on a state that never was"
+    );
 }
