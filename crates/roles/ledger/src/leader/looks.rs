@@ -10,7 +10,7 @@ use sb_host::Point;
 use sb_protocol::{AsOf, LinkAt, format::since};
 
 use super::{Context, readers::views_for};
-use crate::engine::Snapshot;
+use crate::engine::{OpenParts, Snapshot};
 
 struct Look {
     call: Call,
@@ -20,9 +20,12 @@ struct Look {
     snapshot: Snapshot,
 }
 
-/// Their callers' allowances bound them.
 #[derive(Default)]
-pub(super) struct Looks(VecDeque<Look>);
+pub(super) struct Looks {
+    /// Their callers' allowances bound them.
+    waiting: VecDeque<Look>,
+    open: OpenParts,
+}
 
 impl Looks {
     /// Takes a patient read of `keys` that are in doubt, unless it must wait for them to be certain all at once.
@@ -31,42 +34,42 @@ impl Looks {
         if cx.format() < since::OVERLAPPING_ROUNDS || !call.from.is_gateway() || chain.awaits_cut(keys) {
             return false;
         }
-        let (views, as_of) = (views_for(chain, true, keys), chain.as_of());
-        let in_doubt = keys.iter().zip(&views).filter(|(_, view)| !view.is_certain()).map(|(key, _)| *key);
-        let awaited = chain.engine().open_effects(&Vec::from_iter(in_doubt));
-        let awaited = Some(awaited).filter(|parts| parts.iter().all(|part| part.link.is_round()));
-        let Some(snapshot) = awaited.and_then(|parts| Snapshot::new(keys, &views, parts)) else {
+        let links = Vec::from_iter(chain.links_with_open_parts());
+        if !links.iter().any(|link| link.is_round()) {
             return false;
-        };
+        }
+        self.open.follow(&links, |link| chain.engine().open_effects(link));
+        let (views, as_of) = (views_for(chain, true, keys), chain.as_of());
+        let Some(snapshot) = Snapshot::new(keys, &views, &self.open) else { return false };
 
         let request = Request::Look { keys: keys.to_vec(), patient: true };
         let seen = Response::Seen { as_of: chain.compared_as_of(), views, checksums: Default::default() };
         cx.cross_check_ahead(call, request, &seen);
-        let place = self.0.partition_point(|look| look.until_ms <= until_ms);
-        self.0.insert(place, Look { call, until_ms, as_of, snapshot });
+        let place = self.waiting.partition_point(|look| look.until_ms <= until_ms);
+        self.waiting.insert(place, Look { call, until_ms, as_of, snapshot });
         true
     }
 
     /// Drops what it has for a `call` that is served again, since no follower has borne that out.
     pub(super) fn forget(&mut self, call: Call) {
-        self.0.retain(|look| look.call != call);
+        self.waiting.retain(|look| look.call != call);
     }
 
     /// Call it at each entry that settles parts of `link`. The chain may not show their fates for longer.
     pub(super) fn settled(&mut self, cx: &mut Context, link: LinkAt) {
-        for mut look in std::mem::take(&mut self.0) {
-            look.snapshot.settled(link, |round, number| cx.core().place_in_round(round, number));
-            if look.snapshot.is_settled() { look.answer(cx) } else { self.0.push_back(look) }
+        self.open.settled(link, |round, number| cx.core().place_in_round(round, number));
+        for look in std::mem::take(&mut self.waiting) {
+            if look.snapshot.is_settled() { look.answer(cx) } else { self.waiting.push_back(look) }
         }
     }
 
     pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
         let now_ms = cx.host.uptime_ms();
-        while let Some(look) = self.0.pop_front_if(|look| look.until_ms <= now_ms) {
+        while let Some(look) = self.waiting.pop_front_if(|look| look.until_ms <= now_ms) {
             cx.host.reach(Point::InDoubtRead);
             look.answer(cx);
         }
-        self.0.front().map_or(u64::MAX, |look| look.until_ms)
+        self.waiting.front().map_or(u64::MAX, |look| look.until_ms)
     }
 }
 
