@@ -1,7 +1,7 @@
 //! What a few slow ledgers cost the bundles of the others, and their own, in simulated time.
 //!
 //! Work takes no time in the simulator, so a long turn is a freeze of all of a group's replicas.
-//! Journal: journal/stragglers.md.
+//! Journal: journal/rounds-that-do-not-wait.md.
 //!
 //!     cargo run -p sb-sim --example slow_ledgers -- [WEATHER]...
 

@@ -243,7 +243,7 @@ fn a_crowd_pays_once_for_each_seat_though_a_leader_dies_in_the_middle_of_its_rou
 
 /// Slow commits and a slow first read have the round read again for the second bundle.
 #[test]
-fn a_round_is_not_offered_to_a_ledger_that_has_answered_only_its_first_read() {
+fn a_round_is_not_offered_to_a_ledger_that_has_answered_only_an_earlier_rounds_read() {
     let mut story =
         Story::start_with_rounds(0, Story::network(&THREE_LEDGERS), genesis(3, 100), Story::ROUND_MS);
     let delays = |from_cash_ms| {
@@ -274,7 +274,7 @@ fn a_round_is_not_offered_to_a_ledger_that_has_answered_only_its_first_read() {
     let ids = calls.map(|call| story.answer::<SendBundle>(call).unwrap());
     story.wait_until_slot_age(990);
     assert!(reads.get() > 1, "the story needs a second read");
-    assert_eq!(story.tally(&ids), [("pending", 2)].into());
+    assert_eq!(ids.map(|id| story.tally(&[id])), [[("applied", 1)].into(), [("pending", 1)].into()]);
 
     story.heal();
     story.wait_ms(2000);
