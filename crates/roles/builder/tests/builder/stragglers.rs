@@ -38,6 +38,21 @@ fn a_late_read_holds_up_only_its_own_bundles_which_get_a_round_of_their_own() {
 }
 
 #[test]
+fn all_that_has_waited_for_a_slow_cut_goes_on_as_one_round() {
+    let ([slow, b, _], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    stage.ledger(slow).cut_ms = 400;
+    stage.wait_until(0);
+    let ids = [(); 6].map(|()| {
+        stage.wait_ms(50);
+        stage.save([slow, b]).unwrap()
+    });
+    stage.wait_until(450);
+    assert!(!ids.iter().any(|&id| stage.is_pending(id)));
+    assert_eq!(count(&mut stage, slow, |it| matches!(it, Request::Read { .. })), 6);
+    assert_eq!(count(&mut stage, slow, |it| matches!(it, Request::Round { .. })), 1);
+}
+
+#[test]
 fn a_rare_bundle_of_a_ledger_that_always_reads_slowly_lands_beside_a_steady_load() {
     for (read_ms, most_ms) in [(25, 160), (100, 520), (250, 1400)] {
         let ([slow, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());

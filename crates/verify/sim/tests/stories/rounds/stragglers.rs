@@ -24,7 +24,11 @@ fn early_checks(away_ms: u64) -> u64 {
             (Some(Request::Round { .. }), _) if to.group == FEES => is_undecided = true,
             (Some(Request::Settle(_)), _) if to.group == FEES => is_undecided = false,
             (Some(Request::Check { slot, .. }), _) => {
-                assert_ne!(check.replace(*slot), Some(*slot), "a check would pass those that the last had no time for");
+                assert_ne!(
+                    check.replace(*slot),
+                    Some(*slot),
+                    "a check would pass those that the last had no time for"
+                );
                 counted.set(counted.get() + u64::from(is_undecided));
             }
             (_, Some(Message::Answer { response: Response::Checked { .. }, .. })) => check = None,

@@ -10,12 +10,13 @@ use sb_protocol::Name;
 
 use crate::leader::Context;
 
-/// Rounds are contended if one part in this many of their weight has to be tried again.
+/// Rounds are contended if one part in this many of their weight has to be tried again, beyond a few bundles.
 const CONTENDED_PART: usize = 100;
+const FEW_BUNDLES: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Contention {
-    /// The weight of the last round that began, and what has had to be tried again since.
+    /// The weight that has been tried, and tried again. Each counts half as much for every round that has begun since.
     tried: usize,
     retried: usize,
     /// By the rounds' numbers: the ledgers that have yet to settle them, and the uptime until which those are waited for.
@@ -25,7 +26,7 @@ pub(super) struct Contention {
 impl Contention {
     /// A round of this `weight` begins.
     pub(super) fn begin(&mut self, weight: usize) {
-        (self.tried, self.retried) = (weight, 0);
+        (self.tried, self.retried) = (self.tried / 2 + weight, self.retried / 2);
     }
 
     /// Bundles of this `weight` have met others, and are tried again.
@@ -34,7 +35,7 @@ impl Contention {
     }
 
     pub(super) fn is_high(&self) -> bool {
-        self.retried * CONTENDED_PART > self.tried
+        self.retried > FEW_BUNDLES + self.tried / CONTENDED_PART
     }
 
     /// These `ledgers` should settle the round with this `number` within so long.

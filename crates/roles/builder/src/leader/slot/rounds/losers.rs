@@ -76,7 +76,7 @@ impl Rounds {
     /// does not show what those bring that are linked, until their ledger holds them.
     fn elsewhere<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (u64, &'a Arc<CheckedBundle>)> {
         let core = cx.core();
-        let drafted = self.unlogged().map(|it| &it.draft).chain([&self.next]).flat_map(|it| &it.bundles);
+        let drafted = self.unlogged().flat_map(Round::drafts).chain([&self.next]).flat_map(|it| &it.bundles);
         let open = core.open_rounds().filter(|_| !Bug::FailBeforeOpenRoundsCredit.is_planted());
         let linked = open.flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
         // A void bundle may have gone to the back of the line.

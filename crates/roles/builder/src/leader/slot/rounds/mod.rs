@@ -25,7 +25,7 @@ mod whole;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    mem,
+    iter, mem,
 };
 
 use sb_group::{Request, Response};
@@ -78,6 +78,8 @@ const BUSY_PART: usize = 4;
 struct Round {
     slot: u64,
     draft: Draft,
+    /// The drafts that were simulated in the same turn, and share its entry.
+    joined: Vec<Draft>,
     /// When its reads went out.
     begun_ms: u64,
     /// When its entry was proposed.
@@ -92,6 +94,16 @@ struct Round {
     runs_alone: bool,
     /// Its deadlines, if it is its slot's whole link.
     whole: Option<Deadlines>,
+}
+
+impl Round {
+    fn drafts(&self) -> impl Iterator<Item = &Draft> {
+        iter::once(&self.draft).chain(&self.joined)
+    }
+
+    fn weight(&self) -> usize {
+        self.drafts().map(|it| it.weight).sum()
+    }
 }
 
 /// What one ledger has had of the present slot.
@@ -374,7 +386,7 @@ impl Rounds {
 impl Slot {
     /// The weight in line for the next round.
     pub(crate) fn in_line(&self, cx: &Context) -> usize {
-        let in_round: usize = self.rounds.unlogged().map(|it| it.draft.weight).sum();
+        let in_round: usize = self.rounds.unlogged().map(Round::weight).sum();
         // Between the reviews of other rounds, those that are held are parked.
         let held = if self.rounds.is_whole() { self.held.weight() } else { 0 };
         cx.core()

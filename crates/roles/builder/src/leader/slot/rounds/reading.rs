@@ -15,7 +15,7 @@ use super::{
         draft::{Draft, Lane},
         simulation::{Linked, Simulation},
     },
-    BUSY_PART, Round, Rounds,
+    BUSY_PART, MAX_WEIGHT_ON_LEDGER, Round, Rounds,
     patience::Patience,
     questions::{Question, Questions},
     voting::Voting,
@@ -59,8 +59,9 @@ impl Reading {
 impl Round {
     /// The weight that its deadlines leave time for. A ledger with few parts gets no more time for the others' many.
     pub(super) fn work(&self, cx: &Context, questions: &Questions, question: Question) -> usize {
-        let all = (self.draft.weight + self.draft.check_weight()).max(cx.core().linked_weight());
-        let awaited = self.draft.lanes.iter().filter(|it| questions.awaits(question, it.copy.ledger));
+        let all = (self.weight() + self.draft.check_weight()).max(cx.core().linked_weight());
+        let awaited =
+            self.drafts().flat_map(|it| &it.lanes).filter(|it| questions.awaits(question, it.copy.ledger));
         // A lane's work leaves out the bundles that have rested.
         awaited.map(Lane::work).max().filter(|_| !self.has_rested).map_or(all, |own| all.min(BUSY_PART * own))
     }
@@ -110,7 +111,7 @@ impl Slot {
 
     /// Goes on with all that has been read, the oldest first. Returns when to look again.
     pub(super) fn await_reads(&mut self, world: &mut World, rounds: &mut Rounds) -> u64 {
-        let (mut wake_ms, mut at) = (u64::MAX, 0);
+        let (mut wake_ms, mut at, mut entry) = (u64::MAX, 0, None);
         while at < rounds.reading.len() {
             // The others stay where a simulation looks for lenders.
             let mut reading = rounds.reading.remove(at);
@@ -124,9 +125,12 @@ impl Slot {
             }
             if let Some(round) = read {
                 world.cx.host.observe("round_read_ms", world.cx.host.uptime_ms() - round.begun_ms);
-                self.simulate_round(world, rounds, round);
+                if let Some((round, opening)) = self.simulate_round(world, rounds, round) {
+                    rounds.add_to_entry(world.cx, &mut entry, round, opening);
+                }
             }
         }
+        rounds.propose(world.cx, entry);
         wake_ms
     }
 
@@ -164,20 +168,21 @@ impl Slot {
         (None, Some(round))
     }
 
-    /// Logs what surely succeeds of the `round`.
-    fn simulate_round(&mut self, world: &mut World, rounds: &mut Rounds, mut round: Round) {
-        let Round { slot, draft, whole, .. } = &mut round;
+    /// Returns the `round` with what surely succeeds of it, if anything does.
+    fn simulate_round(
+        &mut self,
+        world: &mut World,
+        rounds: &mut Rounds,
+        mut round: Round,
+    ) -> Option<(Round, Opening)> {
+        let Round { slot, draft, .. } = &mut round;
         rounds.line.carts.review(world.cx.core(), draft);
         let leave = self.leave(world, *slot, &rounds.line.carts);
         let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, &leave);
+        chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
         let has_linked = plain.len() + chained.len() > 0;
+        let opening = Opening { slot: *slot, turns: plain, chained, bases: draft.bases() };
         if has_linked {
-            chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
-            let opening = Opening { slot: *slot, turns: plain, chained, bases: draft.bases() };
-            world.cx.propose(match whole {
-                Some(_) => BuilderCommand::Open(opening),
-                None => BuilderCommand::Round(opening),
-            });
             // A look for the last round's last tries must not meet this round's holds.
             self.cancel_looks(world.ledgers);
         }
@@ -194,10 +199,8 @@ impl Slot {
             self.end_whole_simulation(world, &mut rounds.whole, &round.draft, &simulation);
         }
         rounds.line.renew();
-        if has_linked {
-            round.proposed_ms = world.cx.host.uptime_ms();
-            rounds.logging.push_back(round);
-        }
+        round.proposed_ms = world.cx.host.uptime_ms();
+        has_linked.then_some((round, opening))
     }
 
     /// The entry of the first round in line has been applied, and has opened the one with this `number`, if any.
@@ -249,7 +252,12 @@ impl Rounds {
             self.give_up(cx, round);
             return (
                 None,
-                (!draft.bundles.is_empty()).then_some(Round { draft, is_review: false, ..*round }),
+                (!draft.bundles.is_empty()).then_some(Round {
+                    draft,
+                    joined: Vec::new(),
+                    is_review: false,
+                    ..*round
+                }),
             );
         }
         let awaits_any = self.questions.awaits_any(question);
@@ -277,7 +285,7 @@ impl Rounds {
         }
         let behind = if awaits_any { round.draft.split_off(&is_awaited) } else { Draft::default() };
         let (draft, is_review) = (mem::replace(&mut round.draft, behind), mem::take(&mut round.is_review));
-        let read = Round { draft, is_new, is_review, ..*round };
+        let read = Round { draft, joined: Vec::new(), is_new, is_review, ..*round };
         let live = read.draft.lanes.iter().filter(|it| it.copy.is_live());
         let away_ms = live.filter(|_| !is_new).map(|it| ledgers.least_delay_ms(it.copy.ledger)).max();
         if !self.patience.may_be_in_time(cx, start, away_ms.unwrap_or(0)) {
@@ -287,10 +295,45 @@ impl Rounds {
         (behind_ms, Some(read))
     }
 
+    /// Has the `opening` of a simulated `round` share this turn's `entry`, or else be the next. Many reads are answered at
+    /// once when a slow cut ends, and a round costs each of its ledgers a vote.
+    fn add_to_entry(
+        &mut self,
+        cx: &mut Context,
+        entry: &mut Option<Opening>,
+        round: Round,
+        opening: Opening,
+    ) {
+        let fits = |(entry, last): &(&mut Opening, &mut Round)| {
+            entry.slot == opening.slot
+                && last.weight() + round.weight() <= MAX_WEIGHT_ON_LEDGER
+                && opening
+                    .bases
+                    .iter()
+                    .all(|(ledger, base)| entry.bases.get(ledger).is_none_or(|it| it == base))
+        };
+        let Some((entry, last)) = entry.as_mut().zip(self.logging.back_mut()).filter(fits) else {
+            self.propose(cx, entry.replace(opening));
+            return self.logging.push_back(round);
+        };
+        entry.turns.extend(opening.turns);
+        entry.chained.extend(opening.chained);
+        entry.bases.extend(opening.bases);
+        (last.is_new, last.begun_ms) = (last.is_new || round.is_new, round.begun_ms);
+        last.joined.push(round.draft);
+    }
+
+    fn propose(&self, cx: &mut Context, entry: Option<Opening>) {
+        let command = if self.is_whole() { BuilderCommand::Open } else { BuilderCommand::Round };
+        if let Some(opening) = entry {
+            cx.propose(command(opening));
+        }
+    }
+
     /// Has all bundles of a `round` that has come to nothing be tried again.
     fn give_up(&mut self, cx: &Context, round: &Round) {
         self.redraft(cx);
-        round.draft.bundles.iter().for_each(|it| self.line.retry(cx, &it.id));
+        round.drafts().flat_map(|it| &it.bundles).for_each(|it| self.line.retry(cx, &it.id));
         self.line.renew();
     }
 }

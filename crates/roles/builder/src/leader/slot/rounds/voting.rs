@@ -321,7 +321,6 @@ impl Slot {
             rounds.send_decision(cx, ledgers, decision);
         }
         if !kept_turns.is_empty() {
-            rounds.contention.note_retried(kept_turns.len());
             rounds.redraft(cx);
             kept_turns.iter().for_each(|id| rounds.line.retry(cx, id));
         }
@@ -331,7 +330,7 @@ impl Slot {
 
         let (round, _) = rounds.open.remove(&number).expect("it was just there");
         let took_ms = cx.host.uptime_ms() - round.begun_ms;
-        let (since_ms, weight, pending) = (cx.since_ms(round.slot), round.draft.weight, cx.core().weight());
+        let (since_ms, weight, pending) = (cx.since_ms(round.slot), round.weight(), cx.core().weight());
         tracing::debug!(target: SLOT_LOG, since_ms, took_ms, weight, pending, "decided a round");
         cx.host.observe("round_ms", took_ms);
         cx.host.reach(Point::AfterDecide);
@@ -339,6 +338,6 @@ impl Slot {
             self.end_last_tries(world, number, &round.draft);
         }
         // It has the last references to the bundles that have ended.
-        world.cx.discard(round.draft.bundles.len(), round.draft);
+        world.cx.discard(round.drafts().map(|it| it.bundles.len()).sum(), round);
     }
 }
