@@ -46,6 +46,8 @@ fn all_that_has_waited_for_a_slow_cut_goes_on_as_one_round() {
         stage.wait_ms(50);
         stage.save([slow, b]).unwrap()
     });
+    stage.wait_until(390);
+    stage.wait_busily_ms(20, 5);
     stage.wait_until(450);
     assert!(!ids.iter().any(|&id| stage.is_pending(id)));
     assert_eq!(count(&mut stage, slow, |it| matches!(it, Request::Read { .. })), 6);

@@ -201,7 +201,8 @@ impl Slot {
                 let logged = cx.core().recent(number).expect("the round is open");
                 logged.awaited_ledgers().all(|it| voting.slow.contains(&it))
             };
-            if now_ms >= due_ms || awaits_only_slow && is_complete() {
+            // A void bundle is tried again at once, and would meet its own parts.
+            if now_ms >= due_ms || !voting.is_unanimous || awaits_only_slow && is_complete() {
                 voting.propose_instalments(world.cx);
             } else {
                 wake_ms = wake_ms.min(due_ms);
