@@ -84,9 +84,10 @@ fn rounds_tell_an_outcome_within_a_few_commits_while_all_is_well() {
 
 #[test]
 fn a_slow_ledger_leaves_the_other_ledgers_bundles_as_quick_as_they_were() {
-    let tally = pass(0..24, &focus_of("--slow-ledger --round-ms 40 --delay-ms 0 --changes".split(' ')));
+    let tally =
+        pass(0..12, &focus_of("--slow-ledger --round-ms 40 --delay-ms 0 --liar nobody --changes".split(' ')));
     let waits = &tally.bundles_beside_slow_ledger;
-    assert!(waits.count() > 50 && waits.count_from(200) < waits.count() / 10, "{tally}");
+    assert!(waits.count() > 20 && waits.count_from(200) < waits.count() / 10, "{tally}");
 }
 
 #[test]

@@ -47,10 +47,9 @@ fn slow_down_cash(story: &mut Story, disk_ms: u64) {
     story.members(CASH).into_iter().for_each(|id| story.slow_disk(id, disk_ms));
 }
 
-#[test]
-fn bundles_land_on_a_ledger_whose_every_write_takes_450_ms() {
+fn land_bundles_on_disks_of(disk_ms: u64) {
     let mut story = start(0);
-    slow_down_cash(&mut story, 450);
+    slow_down_cash(&mut story, disk_ms);
     keep_cash_busy(&mut story, 3000);
     let single = post(&mut story, 0, &[CASH]);
     let bundles = keep_cash_busy(&mut story, 2000);
@@ -58,6 +57,18 @@ fn bundles_land_on_a_ledger_whose_every_write_takes_450_ms() {
     assert_eq!(story.tally(&[single]), [("applied", 1)].into());
     let tally = story.tally(&bundles);
     assert!(!tally.contains_key("pending"), "after 15 s its bundles still wait: {tally:?}");
+}
+
+#[test]
+fn bundles_land_on_a_ledger_whose_every_write_takes_450_ms() {
+    land_bundles_on_disks_of(450);
+}
+
+/// Known issue 885.
+#[test]
+#[should_panic(expected = "its bundles still wait")]
+fn bundles_land_on_a_ledger_whose_every_write_takes_600_ms() {
+    land_bundles_on_disks_of(600);
 }
 
 #[test]

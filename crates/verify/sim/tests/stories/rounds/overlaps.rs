@@ -1,6 +1,6 @@
 //! Rounds and links that are open side by side, because one ledger is slow. Journal: journal/rounds-that-do-not-wait.md.
 
-use sb_client::api::{GetPart, GetReceipt};
+use sb_client::api::{GetBlock, GetPart, GetReceipt};
 use sb_group::{Message, Response};
 use sb_host::Point;
 use sb_ledger::StandardPolicy;
@@ -135,6 +135,21 @@ fn a_call_for_a_receipt_outlasts_a_slow_vote_on_another_bundle() {
         scene.keep_buying(3000);
         assert!(scene.story.answer::<GetReceipt>(call).is_ok(), "its receipt is in doubt");
     }
+}
+
+/// Known issue 886.
+#[test]
+#[should_panic(expected = "its block is late")]
+fn a_block_is_finalized_on_time_beside_a_slow_ledger() {
+    let mut scene = Scene::new(0);
+    scene.slow_down_tickets(300);
+    scene.story.wait_until_slot_age(850);
+    scene.buy_another();
+    scene.lands_within(PROMPT_MS);
+    let height = scene.sealed_height(FEES) + 1;
+    let call = scene.story.begin(0, GetBlock { ledger: FEES, height });
+    scene.story.wait_until_slot_age(PROMPT_MS);
+    assert!(scene.story.has_answer(call), "its block is late");
 }
 
 /// The network file states no delay.
