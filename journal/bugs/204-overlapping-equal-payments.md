@@ -42,3 +42,5 @@ Tests: `payWithOneNonce`, `a_plain_payment_is_estimated_above_21_000_…`.
 
 A gateway sees the same bytes in a second payment and in a repeated send, so both get one answer. Only an error for both closes the issue. [This patch](204-an-error-for-every-repeat.patch) gives every call whose own wrapper did not land the error 2001 with the hash.
 But releases since 0.3.0 promise the hash to a repeat, and tell programs to send again on 2001.
+With the patch, `sendThroughFailover` in `e2e/eth`, which does just that, was still sending after 60 s although its payment had landed. A library that repeats a send after a lost answer would show an error for a payment that was made.
+That takes only an ordinary fault, while the issue takes two senders with one nonce. So the patch was left out.

@@ -698,3 +698,19 @@ fn an_evm_ledger_that_may_have_been_rolled_back_denies_no_transaction() {
     story.wait_ms(3000);
     assert_eq!(has(&mut story, Default::default()), [Ok(false), Ok(false)]);
 }
+
+/// Each bundle spends all that the one before it brings, and is saved after that one.
+#[test]
+fn a_chain_of_saved_bundles_lands_on_an_evm_ledger() {
+    let mut story = Story::start_with_rounds(0, network(), genesis(8, 1), ROUND_MS);
+    story.wait_ms(2000);
+    story.wait_until_slot_age(200);
+    let links = (0..6).map(|user| {
+        let pass_on = Step::transfer(CASH, address(user), address(user + 1), (user + 1) * BALANCE);
+        story.sign(&Story::user(user), 60, vec![pass_on, Step::transfer(FEES, address(user), SHOP, 1)])
+    });
+    let chain = Vec::from_iter(links);
+    let ids = story.send_all(&chain);
+    story.wait_ms(5000);
+    assert_eq!(story.tally(&ids), [("applied", 6)].into());
+}

@@ -1,7 +1,9 @@
 //! Runs a draft's bundles on what their ledgers have reported, across all of them at once.
 
 use sb_execution::{Chained, Effects, Verdict};
-use sb_protocol::{Address, BundleId, CheckedBundle, Failure, Name, Reason, sabotage::Bug};
+use sb_protocol::{
+    Address, Bundle, BundleId, CheckedBundle, Failure, Name, Reason, action::TRANSFER, sabotage::Bug,
+};
 use smallvec::SmallVec;
 
 use super::{
@@ -157,10 +159,10 @@ impl Simulation {
         Draft { bundles, lanes, .. }: &'a Draft,
         first_turn: impl Fn(u64) -> u64,
     ) -> Vec<Short<'a>> {
-        let lacks = |it: &Failure| matches!(it.reason, Reason::InsufficientFunds | Reason::NotOwned);
         let short = |&Waiting { at, first_try, is_covered, .. }: &Waiting| {
-            let step = first_try.map_or_else(|failure| failure.step.filter(|_| lacks(&failure)), Some)?;
             let drafted = &bundles[at];
+            let step =
+                first_try.map_or_else(|failure| step_that_lacks(&drafted.bundle.bundle, failure), Some)?;
             let (id, bundle, is_stranded) = (drafted.id, &drafted.bundle.bundle, !drafted.is_known(lanes));
             let step = &bundle.steps[usize::from(step) - 1];
             let (account, fails) = ((step.ledger, step.from), first_try.is_err());
@@ -199,6 +201,15 @@ impl Simulation {
         };
         self.rest(draft).filter_map(blocked).collect()
     }
+}
+
+/// The step of a `failure` that a credit to its signer could prevent. An EVM ledger's token reverts for a lack of funds.
+fn step_that_lacks(bundle: &Bundle, failure: Failure) -> Option<u8> {
+    failure.step.filter(|&step| match failure.reason {
+        Reason::InsufficientFunds | Reason::NotOwned => true,
+        Reason::Reverted => bundle.steps[usize::from(step) - 1].action == TRANSFER,
+        _ => false,
+    })
 }
 
 /// Moves those to the end of `order` for which one of their lanes has no `room` left.
