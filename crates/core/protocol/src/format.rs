@@ -72,6 +72,8 @@ pub mod since {
     /// A ledger keeps a part's status until its block is finalized, and compares reads by the places that it has voted on.
     /// A block that is dated back runs no single early that expires before the next cut.
     pub const ONE_FRONTIER: u16 = 12;
+    /// A follower tells its leader which callers are looking for it.
+    pub const SEARCHES_REPORTED: u16 = 12;
     /// A cart that an open part writes lapses as a settled one does.
     pub const OPEN_CARTS_LAPSE: u16 = 12;
     /// An archive that waits for a silent peer shows starting replicas what its disk holds.

@@ -5,8 +5,10 @@
 //! its [`Host`], and files only through a [`Disk`]. `sb-node` hosts a process on a real machine;
 //! `sb-sim` hosts the same process on a simulated one. A test of one role uses a [`MemoryHost`] and a [`MemoryDisk`].
 
+mod copies;
 mod disk;
 mod history;
+mod interest;
 mod memory;
 mod memory_host;
 mod point;
@@ -14,8 +16,10 @@ mod point;
 use std::{any::Any, sync::Arc};
 
 pub use bytes::Bytes;
+pub use copies::SentLately;
 pub use disk::{Disk, SECTOR_BYTES, SET_ASIDE_PREFIX};
 pub use history::{Depth, HISTORY_PROBE, HistoryObject, HistoryStore, HistoryUse, NameObject};
+pub use interest::{Interest, WeakInterest};
 pub use memory::MemoryDisk;
 pub use memory_host::{MemoryHost, Sent};
 pub use point::Point;
@@ -71,6 +75,8 @@ pub trait Host {
     fn random(&mut self) -> u64;
 
     /// Sends a message, which may be lost, delayed, repeated or overtaken, but never altered.
+    ///
+    /// A long one is [dropped](SentLately) while its connection is still carrying the same.
     fn send(&mut self, to: NodeId, channel: Channel, message: Bytes);
 
     /// The same, for a message that the host may `encode` on another thread.
@@ -78,11 +84,23 @@ pub trait Host {
         self.send(to, channel, encode());
     }
 
+    /// The same, for a message that is dropped if it must wait for its connection, and `interest` is dropped meanwhile.
+    fn send_while(&mut self, _interest: &Interest, to: NodeId, channel: Channel, encode: Encode) {
+        self.encode_and_send(to, channel, encode);
+    }
+
     /// Whether what was sent up to the uptime `sent_ms` is still on its way, on a connection that is behind but moving.
     ///
     /// It is then late, and not lost. Another copy, by this way or by another, would only fill the link further, so
     /// whoever would repeat something long asks this first. A connection that stands still carries nothing.
     fn is_carrying(&mut self, _to: NodeId, _channel: Channel, _sent_ms: u64) -> bool {
+        false
+    }
+
+    /// The same, as the receiver sees it: whether long messages have lately been arriving slowly `from` that node.
+    ///
+    /// An answer may be among them or behind them, so nobody else is to be asked for it.
+    fn is_bringing(&self, _from: NodeId, _channel: Channel) -> bool {
         false
     }
 

@@ -90,7 +90,7 @@ pub use machine::{Barrier, EncodeHead, Event, Machine, Preparation, ProposalId};
 pub use membership::{Membership, Operation, OperationError};
 pub use message::Transfer;
 pub use migrate::unfinished_work;
-pub use pace::{Answers, Pace, Tries};
+pub use pace::{Answers, MAX_BEHIND_MS, Pace, Tries};
 pub use replica::{MAX_COMMAND_BYTES, Replica};
 pub use status::{
     HUNG_DISK_MS, MemberStatus, Protection, Recovery, RecoveryStep, ReplicaStatus, Standing, Stoppage,

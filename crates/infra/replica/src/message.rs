@@ -48,6 +48,8 @@ pub(crate) enum Message {
         commit: Position,
         digest: Option<Digest>,
     },
+    /// From format 12, to a leader: this caller is looking for it.
+    SoughtBy(NodeId),
 }
 
 impl Message {

@@ -2,7 +2,7 @@
 //!
 //! Each repeat puts another copy of the answer on the link. So a request waits twice as long as the last answer took,
 //! and longer with each try. Otherwise the copies would fill a slow link, and delay the next answer still more.
-//! Only the node that answers can see whether its last copy is still on its way, and it then sends no other.
+//! No timer runs while the link from the node that was asked is behind but moving.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,8 @@ const TIMEOUT_MS: u64 = 200;
 const MAX_DOUBLINGS: usize = 3;
 /// An answer that took longer than it would at this speed was held up by an outage, which says nothing of the link.
 const SLOWEST_BYTES_PER_MS: u64 = 64;
+/// A link can be behind with other messages, while the request or its answer is lost. So it counts for only this long.
+pub const MAX_BEHIND_MS: u64 = 20_000;
 /// A relay is taken to pass an answer on at this speed.
 const RELAYED_BYTES_PER_MS: u64 = 500;
 
@@ -23,6 +25,8 @@ pub struct Tries {
     count: usize,
     /// `None` if the next is due at once.
     last_ms: Option<u64>,
+    /// The node that was asked last, and when.
+    asked: Option<(NodeId, u64)>,
     /// When each node was first asked.
     first_ms: BTreeMap<NodeId, u64>,
 }
@@ -35,11 +39,23 @@ impl Tries {
 
     /// Notes that the request is sent to `node`.
     pub fn add(&mut self, node: NodeId, now_ms: u64) {
-        (self.count, self.last_ms) = (self.count + 1, Some(now_ms));
+        (self.count, self.last_ms, self.asked) = (self.count + 1, Some(now_ms), Some((node, now_ms)));
         self.first_ms.entry(node).or_insert(now_ms);
     }
 
-    /// When the last was sent, unless the next is due at once.
+    /// Begins the wait for the last one anew, if its answer may be arriving. Says whether it has.
+    pub fn wait_for_link(&mut self, host: &dyn Host, channel: Channel) -> bool {
+        let now_ms = host.uptime_ms();
+        let may_be_arriving =
+            |(node, at_ms)| now_ms < at_ms + MAX_BEHIND_MS && host.is_bringing(node, channel);
+        let waits = self.last_ms.is_some() && self.asked.is_some_and(may_be_arriving);
+        if waits {
+            self.last_ms = Some(now_ms);
+        }
+        waits
+    }
+
+    /// When the wait for the last began, unless the next is due at once.
     pub fn last_ms(&self) -> Option<u64> {
         self.last_ms
     }

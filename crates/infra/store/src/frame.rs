@@ -142,6 +142,12 @@ impl FrameRange {
         Self { first: part.first.clamp(self.first, self.end - 1), ..self }
     }
 
+    /// Its first frames, which have `bytes` or just over, and the rest if there are more.
+    pub fn split(self, bytes: usize) -> (Self, Option<Self>) {
+        let end = self.end.min(self.first.saturating_add(bytes.div_ceil(self.frame_bytes()).max(1) as u64));
+        (Self { end, ..self }, (end < self.end).then_some(Self { first: end, ..self }))
+    }
+
     /// Whether these are exactly its `frames`, with right checksums.
     pub fn is_whole(self, frames: &[u8]) -> bool {
         frames.len() == self.bytes() && self.damage_in(frames).is_empty()

@@ -98,6 +98,9 @@ pub struct Focus {
     /// as often as a seed draws.
     #[arg(long)]
     pub stall_one_in: Option<NonZero<u64>>,
+    /// Put one site of every seed behind a line that carries so much each way.
+    #[arg(long)]
+    pub line_bytes_per_ms: Option<u64>,
     /// Give every seed clocks that are far off, or a week with every machine off, as one in twenty has anyway.
     #[arg(long)]
     pub wrong_clocks: bool,
@@ -165,6 +168,8 @@ pub(crate) struct Plan {
     pub(crate) disk_ms: u64,
     /// Every process stalls briefly before one call on its host in so many.
     pub(crate) short_stalls_one_in: Option<u64>,
+    /// The number of the nodes that share one line to all others, as a site does, and its bytes in a millisecond.
+    pub(crate) line: Option<(u16, u64)>,
     /// For how long there are traffic and faults.
     pub(crate) storm_ms: u64,
     pub(crate) transactions_per_s: u64,
@@ -244,6 +249,7 @@ impl Plan {
             batches_until_ms: None,
             disk_ms: dice.pick(&[1, 3, 10]),
             short_stalls_one_in: None,
+            line: None,
             storm_ms: dice.within(10_000..=22_000) + if focus.long_outage { LONG_OUTAGE_MS } else { 0 },
             transactions_per_s: dice.pick(&[8, 20, 20, 45]),
             singles_percent: dice.pick(&[20, 50, 80]),
@@ -272,6 +278,7 @@ impl Plan {
         .with_rounds(focus)
         .with_batches(focus)
         .with_slow_ledger(focus)
+        .with_line(focus)
     }
 
     /// A network in which nothing happens by itself.
@@ -295,6 +302,7 @@ impl Plan {
             batches_until_ms: None,
             disk_ms: 2,
             short_stalls_one_in: None,
+            line: None,
             storm_ms: 0,
             transactions_per_s: 0,
             singles_percent: 0,
@@ -331,6 +339,12 @@ impl Plan {
             self.faults.extend(Dice::new(self.seed, "inward loss").some_of([kind], 40));
         }
         self
+    }
+
+    /// So has the site that is behind a line.
+    fn with_line(self, focus: &Focus) -> Self {
+        let site = Dice::new(self.seed, "line").below(3) as u16;
+        Self { line: focus.line_bytes_per_ms.filter(|&it| it > 0).map(|it| (site, it)), ..self }
     }
 
     /// So have the sets of archives, and their faults. Any set but the first may have one archive alone.
@@ -539,6 +553,7 @@ impl fmt::Display for Plan {
             gateways.len()
         )?;
         write!(f, "round {} ms, ", self.round_ms)?;
+        self.line.iter().try_for_each(|(site, rate)| write!(f, "site {site} at {rate} bytes a ms, "))?;
         write!(f, "disk {} ms, lifetime {max_lifetime_s} s, retention {retention_s:?}; ", self.disk_ms)?;
         for ArchiveSet { name, members, groups } in &self.archives.0 {
             write!(f, "{name} x{} for {groups:?}; ", members.len())?;

@@ -488,9 +488,8 @@ fn a_gateway_whose_every_connection_stalls_moves_the_lead_as_soon_as_one_is_made
     }
 }
 
-// Known issue: no complaint can reach the leader until a stalled connection is made again.
+/// No complaint can reach the leader until a stalled connection is made again, but its followers' reports do.
 #[test]
-#[should_panic(expected = "the longest waits")]
 fn singles_are_in_time_though_each_large_call_stalls_its_connection_to_the_leader() {
     assert_in_time((0..1000).step_by(100).map(|age_ms| {
         let mut story = start(0, 3);

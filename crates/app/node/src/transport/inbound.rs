@@ -1,12 +1,14 @@
 //! The receiving end of a connection.
 
 use std::io::{self, BufRead, Read};
+use std::time::Instant;
 
 use mio::net::TcpStream;
 use rustls::ServerConnection;
 use sb_host::{Bytes, MAX_MESSAGE_BYTES};
 
 use super::HEADER_BYTES;
+use super::progress::{GRAIN, STALL};
 use crate::tls::refusal;
 
 /// Reads from one connection before the others, and the process, get their turn.
@@ -16,13 +18,40 @@ pub(super) struct Inbound {
     socket: TcpStream,
     session: Box<ServerConnection>,
     frames: Frames,
+    /// Since when no read has finished a message.
+    unfinished_since: Option<Instant>,
+    /// When more last came of a message that was taking long.
+    slow_at: Option<Instant>,
     /// The peer has hung up, so no further event will come.
     pub(super) is_closing: bool,
 }
 
 impl Inbound {
     pub(super) fn new(socket: TcpStream, session: Box<ServerConnection>) -> Self {
-        Self { socket, session, frames: Frames::default(), is_closing: false }
+        Self {
+            socket,
+            session,
+            frames: Frames::default(),
+            unfinished_since: None,
+            slow_at: None,
+            is_closing: false,
+        }
+    }
+
+    /// See [`sb_host::Host::is_bringing`].
+    pub(super) fn is_bringing(&self) -> bool {
+        self.slow_at.is_some_and(|at| at.elapsed() < STALL)
+    }
+
+    fn note_read(&mut self, has_finished_message: bool) {
+        if has_finished_message {
+            self.unfinished_since = None;
+            return;
+        }
+        let now = Instant::now();
+        if now >= *self.unfinished_since.get_or_insert(now) + GRAIN {
+            self.slow_at = Some(now);
+        }
     }
 
     /// Delivers the messages that have arrived. Returns whether there may be more to read.
@@ -34,13 +63,17 @@ impl Inbound {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
                 read => read?,
             };
-            let mut records = &buffer[..length];
+            let (mut records, mut has_finished_message) = (&buffer[..length], false);
             while !records.is_empty() {
                 if self.session.read_tls(&mut records)? == 0 {
                     return Err(io::ErrorKind::UnexpectedEof.into());
                 }
-                self.take_plaintext(deliver)?;
+                self.take_plaintext(&mut |message| {
+                    has_finished_message = true;
+                    deliver(message);
+                })?;
             }
+            self.note_read(has_finished_message);
             // A short read has emptied the socket, which saves asking again.
             if length < buffer.len() && !self.is_closing {
                 return Ok(false);

@@ -2,22 +2,39 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Buf;
 use mio::net::TcpStream;
 use rustls::ClientConnection;
-use sb_host::{Bytes, MAX_MESSAGE_BYTES};
+use sb_host::{Bytes, MAX_MESSAGE_BYTES, WeakInterest};
 use sb_protocol::format::Format;
 
 use super::dialect::Dialect;
-use super::progress::{Progress, unacknowledged_bytes};
+use super::progress::{Progress, round_trip, unacknowledged_bytes};
 use super::{HEADER_BYTES, Reach};
 use crate::tls::refusal;
 
 pub(super) const MAX_QUEUED_BYTES: usize = MAX_MESSAGE_BYTES + (16 << 20);
 /// How much is encrypted for one system call: little enough to stay in the cache.
 const WRITE_BYTES: usize = 128 << 10;
+
+/// A queue is searched for abandoned messages no more often.
+const SWEEP_GAP: Duration = Duration::from_millis(50);
+
+struct Queued {
+    /// What is left to write. It is `None` if it has been abandoned, and keeps its place so that [`Progress`] can count it.
+    message: Option<Bytes>,
+    /// Only a message that has had to wait, and has not been begun, can be abandoned.
+    interest: Option<WeakInterest>,
+}
+
+impl Queued {
+    /// Frees the message if it has been abandoned. Returns how many bytes that is.
+    fn sweep(&mut self) -> usize {
+        self.interest.take_if(|it| it.has_lapsed()).and_then(|_| self.message.take()).map_or(0, |it| it.len())
+    }
+}
 
 enum State {
     Closed { redial_at: Instant },
@@ -27,8 +44,9 @@ enum State {
 
 pub(super) struct Outbound {
     state: State,
-    queue: VecDeque<Bytes>,
+    queue: VecDeque<Queued>,
     queued_bytes: usize,
+    swept_at: Instant,
     /// The first message's header, and some of the rest, has been written.
     is_mid_message: bool,
     /// The format that the peer will know of, once it has read all that is queued.
@@ -43,6 +61,7 @@ impl Outbound {
             state,
             queue: VecDeque::new(),
             queued_bytes: 0,
+            swept_at: Instant::now(),
             is_mid_message: false,
             told_format: Format::FIRST,
             progress: Progress::default(),
@@ -58,15 +77,22 @@ impl Outbound {
     }
 
     /// Queues the message, after any notice that it needs, unless the queue is full.
-    pub(super) fn push(&mut self, message: Bytes, dialect: &Dialect) -> bool {
+    pub(super) fn push(&mut self, message: Bytes, interest: Option<WeakInterest>, dialect: &Dialect) -> bool {
+        let now = Instant::now();
+        if now >= self.swept_at + SWEEP_GAP {
+            self.swept_at = now;
+            self.queued_bytes -= self.queue.iter_mut().map(Queued::sweep).sum::<usize>();
+        }
         let fits = self.queued_bytes + message.len() <= MAX_QUEUED_BYTES;
         if fits {
-            let now = Instant::now();
             self.sample(now);
             let is_news = std::mem::replace(&mut self.told_format, dialect.number()) != dialect.number();
-            for frame in is_news.then(|| dialect.notice()).flatten().into_iter().chain([message]) {
+            let notice = is_news.then(|| dialect.notice()).flatten().map(|it| (it, None));
+            for (frame, interest) in
+                notice.into_iter().chain([(message, interest.filter(|_| self.is_behind()))])
+            {
                 self.queued_bytes += frame.len();
-                self.queue.push_back(frame);
+                self.queue.push_back(Queued { message: Some(frame), interest });
                 self.progress.queue(now);
             }
         }
@@ -83,7 +109,8 @@ impl Outbound {
     pub(super) fn is_carrying(&mut self, sent: Instant) -> bool {
         let now = Instant::now();
         self.sample(now);
-        self.progress.is_carrying(sent, now)
+        let State::Open(socket, _) = &self.state else { return false };
+        self.progress.is_carrying(sent, now, || round_trip(socket))
     }
 
     /// When to dial, if there is neither a connection nor an attempt at one.
@@ -124,7 +151,13 @@ impl Outbound {
                 }
             }
             self.progress.leave(self.queue.len());
-            let Some(message) = self.queue.front_mut() else { return Ok(()) };
+            let Some(next) = self.queue.front_mut() else { return Ok(()) };
+            self.queued_bytes -= next.sweep();
+            next.interest = None;
+            let Some(message) = &mut next.message else {
+                self.queue.pop_front();
+                continue;
+            };
             let header: [u8; HEADER_BYTES] = (message.len() as u32).to_le_bytes();
             let header = if self.is_mid_message { &[][..] } else { &header };
             let piece = &message[..message.len().min(WRITE_BYTES)];

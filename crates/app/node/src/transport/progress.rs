@@ -7,9 +7,10 @@ use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 /// Messages that are sent within this time count as one batch, and the kernel is asked no more often.
-const GRAIN: Duration = Duration::from_millis(20);
-/// A connection stands still if nothing has been acknowledged for this long. TCP repeats a lost packet after 200 ms.
-const STALL: Duration = Duration::from_millis(250);
+pub(super) const GRAIN: Duration = Duration::from_millis(20);
+/// A connection stands still if nothing has been acknowledged for this long, and for the round trip that a full link
+/// has made long. TCP repeats a lost packet 200 ms after that.
+pub(super) const STALL: Duration = Duration::from_millis(250);
 /// Less than this is no backlog: a peer may put off acknowledging it.
 const LEAST_BACKLOG_BYTES: u64 = 4 << 10;
 /// Beyond so many, messages join the last batch.
@@ -74,10 +75,15 @@ impl Progress {
     }
 
     /// See [`sb_host::Host::is_carrying`]. A connection that was cut before `sent` has not moved since.
-    pub(super) fn is_carrying(&self, sent: Instant, now: Instant) -> bool {
+    pub(super) fn is_carrying(
+        &self,
+        sent: Instant,
+        now: Instant,
+        round_trip: impl FnOnce() -> Duration,
+    ) -> bool {
         self.written - self.acknowledged >= LEAST_BACKLOG_BYTES
             && self.batches.front().is_some_and(|it| it.began <= sent)
-            && self.moved_at.is_some_and(|at| at > sent + GRAIN && now < at + STALL)
+            && self.moved_at.is_some_and(|at| at > sent + GRAIN && now < at + STALL + round_trip())
     }
 }
 
@@ -88,6 +94,28 @@ pub(super) fn unacknowledged_bytes(socket: &impl AsRawFd) -> u64 {
     // SAFETY: the descriptor is open while `socket` is borrowed, and this request takes a pointer to an `int`.
     unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
     bytes.try_into().unwrap_or(0)
+}
+
+/// TCP's smoothed estimate. It is 0 if the kernel does not say.
+#[allow(
+    unsafe_code,
+    reason = "the kernel only writes within one struct of integers, which outlives the call"
+)]
+pub(super) fn round_trip(socket: &impl AsRawFd) -> Duration {
+    // SAFETY: the struct has only integers, so all zeros is a value of it.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the descriptor is open while `socket` is borrowed, and `length` is that of `info`.
+    unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut length,
+        )
+    };
+    Duration::from_micros(info.tcpi_rtt.into())
 }
 
 #[cfg(test)]
@@ -113,7 +141,11 @@ mod tests {
         ];
         for (now_ms, unacknowledged, carried) in table {
             progress.sample(at(now_ms), || unacknowledged);
-            assert_eq!([0, 50].map(|it| progress.is_carrying(at(it), at(now_ms))), carried, "at {now_ms} ms");
+            assert_eq!(
+                [0, 50].map(|it| progress.is_carrying(at(it), at(now_ms), Duration::default)),
+                carried,
+                "at {now_ms} ms"
+            );
         }
     }
 }

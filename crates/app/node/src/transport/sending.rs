@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustls::ClientConnection;
-use sb_host::{Channel, MAX_MESSAGE_BYTES};
+use sb_host::{Channel, MAX_MESSAGE_BYTES, WeakInterest};
 use sb_protocol::NodeId;
 
 use super::dialect::Dialect;
@@ -100,7 +100,11 @@ impl Sending {
         self.dialect = dialect;
     }
 
-    pub(super) fn send(&mut self, Envelope { peer, channel, message }: Envelope) {
+    pub(super) fn send(
+        &mut self,
+        Envelope { peer, channel, message }: Envelope,
+        interest: Option<WeakInterest>,
+    ) {
         if message.len() > MAX_MESSAGE_BYTES {
             // The roles' bounds rule this out. If they were wrong, a panic would stop each new leader in turn.
             tracing::error!(%peer, bytes = message.len(), "dropped a message that is too long to send");
@@ -111,7 +115,7 @@ impl Sending {
         self.traffic.sent_bytes += message.len() as u64;
         let place = self.place(peer, channel);
         let outbound = &mut self.routes[place].outbound;
-        if !outbound.push(message, &self.dialect) {
+        if !outbound.push(message, interest, &self.dialect) {
             self.traffic.dropped_messages += 1;
         } else if let Some(not_before) = outbound.start_dialing() {
             self.handshakes.dial(peer, channel, not_before);

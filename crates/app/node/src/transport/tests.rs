@@ -202,6 +202,39 @@ fn a_connection_carries_a_long_message_while_its_peer_reads_and_not_once_that_st
 }
 
 #[test]
+fn a_receiver_sees_a_long_message_arrive_slowly_and_not_once_that_stops() {
+    let bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("payments-0/0"), bench.start("payments-0/1"));
+    let is_brought = |receiver: &Transport| receiver.is_bringing(id("payments-0/0"), Channel::Replication);
+    deliver(&mut sender, &mut receiver, letter("payments-0/1", Channel::Replication, "first"));
+    assert!(!is_brought(&receiver));
+
+    sender.send(letter("payments-0/1", Channel::Replication, vec![0; MAX_MESSAGE_BYTES]));
+    pump_until(&mut sender, &mut receiver, |_, receiver| is_brought(receiver));
+    let mut bystander = bench.start("payments-1/0");
+    pump_until(&mut bystander, &mut receiver, |_, receiver| !is_brought(receiver));
+    assert_eq!(receiver.receive(), None);
+}
+
+#[test]
+fn a_message_that_is_given_up_while_it_waits_is_not_sent() {
+    let bench = Bench::new();
+    let (mut sender, mut receiver) = (bench.start("payments-0/0"), bench.start("payments-0/1"));
+    deliver(&mut sender, &mut receiver, letter("payments-0/1", Channel::Replication, "first"));
+    let mut send = |length: usize| {
+        let (interest, encode) = (sb_host::Interest::default(), Box::new(move || vec![0; length].into()));
+        sender.encode_and_send(id("payments-0/1"), Channel::Replication, encode, Some(interest.downgrade()));
+        interest
+    };
+    // The first is more than the sockets hold. It has been begun, so it must be finished.
+    let [begun, waiting, _kept] = [64 << 20, 2, 3].map(&mut send);
+    drop((begun, waiting));
+
+    pump_until(&mut sender, &mut receiver, |_, receiver| receiver.arrived.len() >= 2);
+    assert_eq!(Vec::from_iter(receiver.arrived.iter().map(|it| it.message.len())), [64 << 20, 3]);
+}
+
+#[test]
 fn the_queue_for_a_silent_peer_is_bounded() {
     let bench = Bench::new();
     let mut sender = bench.start("payments-0/0");

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, task::Poll};
 
-use sb_host::Lane;
+use sb_host::{Channel, Lane};
 use sb_protocol::{Keyring, NodeId};
 use sb_replica::{
     Entry, Pace, Tries,
@@ -114,6 +114,9 @@ impl Queries {
         let (now_ms, own) = (context.now_ms, context.shared.id.number);
         self.open.retain(|&ticket, query| {
             let (source, wanted, tries) = (query.source, query.wanted, query.tries.count());
+            if query.answer.is_none() && query.tries.wait_for_link(context.host, Channel::Replication) {
+                query.ask_at_ms = now_ms + context.patience_ms(self.pace.timeout_ms(&query.tries));
+            }
             if now_ms < query.ask_at_ms {
                 return true;
             } else if tries == MAX_TRIES || source != own && !context.shared.peers.is_heard(now_ms, source) {

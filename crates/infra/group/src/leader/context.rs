@@ -320,7 +320,9 @@ impl<L: Leader> Context<'_, L> {
         if self.rollback.unheard().is_some() && matches!(response, Response::Trouble(Trouble::NotFound)) {
             response = Response::Trouble(Trouble::Unavailable);
         }
-        if response.awaits_confirmation() && !self.resources.responder.is_unconfirmed(call) {
+        // A builder sends its backlog as fast as that is answered for, and must not outrun the link to the archives.
+        let is_paced = matches!(response, Response::Staged(_)) && self.replica.is_link_to_archives_full();
+        if is_paced || response.awaits_confirmation() && !self.resources.responder.is_unconfirmed(call) {
             self.resources.responder.answer(self.replica.applied_index(), call, response);
         } else {
             self.answer_at_once(call, response);

@@ -2,8 +2,11 @@
 //!
 //! Only a caller knows that its calls are lost or late, so it complains. But the fault may be its own, or it may lie. So
 //! a leader goes only if more callers of one kind complain than are served, and each time waits longer before it goes again.
+//!
+//! A complaint cannot come by a way that has failed. So a leader also takes it for one if its followers keep reporting
+//! that a caller looks for it, and nothing from that caller arrives.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use sb_host::Host;
 use sb_protocol::{Name, Network, NodeId};
@@ -14,6 +17,8 @@ use crate::Route;
 
 /// Calls keep failing if more are lost than answered for this long, and two round trips.
 const FAILING_MS: u64 = 200;
+/// A search has ended if it is not reported for this long. Its pings are 50 ms apart.
+const SEARCH_GAP_MS: u64 = 150;
 /// A loss, a call or a complaint counts for this long. A connection that has stalled takes 1.2 s to be made again.
 const COUNTS_FOR_MS: u64 = 1500;
 /// A replica that has passed the lead on does not do so again for this long, doubled each time...
@@ -36,6 +41,8 @@ pub enum Complaint {
     Detour,
     /// An answer has come too late for its slot.
     Late,
+    /// Its followers hear the caller, and it does not. No caller can tell it so.
+    Unheard,
 }
 
 /// A caller's count of what it loses on the way to one leader.
@@ -83,6 +90,8 @@ pub(crate) struct Complaints {
     /// By gateway, or by builder group.
     heard: BTreeMap<NodeId, Heard>,
     called_ms: BTreeMap<NodeId, u64>,
+    /// From when until when each caller's search has been reported, since that caller was last heard.
+    searches_ms: BTreeMap<NodeId, Range<u64>>,
     /// When the present lead began.
     led_ms: u64,
     /// When it last passed the lead on, and why.
@@ -103,10 +112,32 @@ impl Complaints {
     pub(crate) fn end_lead(&mut self) {
         self.heard.clear();
         self.called_ms.clear();
+        self.searches_ms.clear();
     }
 
     pub(crate) fn note_call(&mut self, from: NodeId, now_ms: u64) {
         self.called_ms.insert(caller(from), now_ms);
+        self.note_found(from);
+    }
+
+    pub(crate) fn note_found(&mut self, by: NodeId) {
+        self.searches_ms.remove(&caller(by));
+    }
+
+    /// Takes the report of the follower on `route` that the caller at its end is looking for this leader.
+    pub(crate) fn hear_of_search<M: Machine>(
+        &mut self,
+        host: &mut dyn Host,
+        network: &Network,
+        replica: &mut Replica<M>,
+        route: &Route,
+    ) {
+        let now_ms = host.uptime_ms();
+        let search_ms = self.searches_ms.entry(caller(route.peer)).or_insert(now_ms..now_ms);
+        *search_ms = if now_ms > search_ms.end + SEARCH_GAP_MS { now_ms } else { search_ms.start }..now_ms;
+        if now_ms >= search_ms.start + FAILING_MS + 4 * network.delay_ms {
+            self.hear(host, network, replica, route, Complaint::Unheard);
+        }
     }
 
     /// Takes a complaint, and passes the lead on if that is due.
@@ -122,7 +153,7 @@ impl Complaints {
         let relay = route.nearest_relay().filter(|it| it.group == group).map(|it| it.number);
         let successor = match (complaint, relay) {
             _ if !may_call(network, route.peer, group) => return,
-            (Complaint::Failing, _) => Successor::Next,
+            (Complaint::Failing | Complaint::Unheard, _) => Successor::Next,
             (Complaint::Detour | Complaint::Late, Some(relay)) if is_far(network) => Successor::This(relay),
             (Complaint::Late, _) if network.delay_ms >= LEAST_DELAY_FOR_LATENESS_MS => Successor::Quicker,
             (Complaint::Detour | Complaint::Late, _) => return,
@@ -192,6 +223,9 @@ fn describe(caller: NodeId, heard: &Heard) -> String {
     match (heard.complaint, heard.relay) {
         (Complaint::Failing, _) => {
             format!("the calls of {caller} keep getting lost, although pings get through")
+        }
+        (Complaint::Unheard, _) => {
+            format!("{caller} reaches its followers, and no longer reaches it by any way")
         }
         (Complaint::Detour, Some(relay)) => format!("{caller} reaches it only through replica {relay}"),
         _ => format!("its answers come too late for {caller}"),

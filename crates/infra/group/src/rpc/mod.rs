@@ -11,3 +11,4 @@ pub(crate) mod pieces;
 pub(crate) mod responder;
 pub(crate) mod route;
 pub(crate) mod shipped;
+pub(crate) mod stale_pings;

@@ -5,7 +5,7 @@
 //! of its own. The pong comes back the same way, and the caller keeps to that way until a shorter one
 //! answers. Relays remember nothing: each message carries its route.
 
-use sb_host::{Channel, Host};
+use sb_host::{Bytes, Channel, Encode, Host, Interest};
 use sb_protocol::{Name, Network, NodeId, wire};
 use smallvec::SmallVec;
 
@@ -15,7 +15,7 @@ use crate::Message;
 const MAX_RELAYS: usize = 2;
 
 /// A node of another group, and how to reach it.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {
     /// The node at the far end.
     pub peer: NodeId,
@@ -58,18 +58,29 @@ impl Route {
 
     /// Sends `message` to the peer, by the same way back.
     pub fn send(&self, host: &mut dyn Host, message: &Message) {
-        let Some((&first, others)) = self.relays.split_first() else { return message.send(host, self.peer) };
+        host.send(self.first_hop(), Channel::Service, self.encode(message));
+    }
+
+    fn encode(&self, message: &Message) -> Bytes {
+        let message = wire::encode(message).into();
+        let Some((_, others)) = self.relays.split_first() else { return message };
         let ahead = others.iter().copied().chain([self.peer]).collect();
-        Message::Relayed { behind: Vec::new(), ahead, message: wire::encode(message).into() }
-            .send(host, first);
+        wire::encode(&Message::Relayed { behind: Vec::new(), ahead, message }).into()
+    }
+
+    fn encoder(&self, message: Message) -> Encode {
+        let route = self.clone();
+        Box::new(move || route.encode(&message))
     }
 
     /// The same for a `message` that may be long, and so is left to the host to encode.
     pub(crate) fn hand_over(&self, host: &mut dyn Host, message: Message) {
-        if !self.relays.is_empty() {
-            return self.send(host, &message);
-        }
-        host.encode_and_send(self.peer, Channel::Service, Box::new(move || wire::encode(&message).into()));
+        host.encode_and_send(self.first_hop(), Channel::Service, self.encoder(message));
+    }
+
+    /// The same, for as long as this `interest` lasts.
+    pub(crate) fn send_while(&self, host: &mut dyn Host, interest: &Interest, message: Message) {
+        host.send_while(interest, self.first_hop(), Channel::Service, self.encoder(message));
     }
 
     /// Takes a `message` that a node of `group` has had `from` another. If it ends here, returns it

@@ -42,6 +42,7 @@ use crate::{
     recovery::tail::TailAnswers,
     recovery::{survey::Survey, tails::Tails},
     rollback::{Rollback, Scope},
+    rpc::stale_pings::StalePings,
     rpc::{
         complaints::{Complaints, may_call},
         distance::Distances,
@@ -55,6 +56,8 @@ use crate::{
 const LEDGER_SHIPPING_PERIOD_MS: u64 = 16;
 /// The time between the empty turns of a replica that lacks its group's key.
 const STANDING_STILL_MS: u64 = 100;
+/// A connection is behind if it still carries a ping that was passed on so long ago.
+const PING_UNDER_WAY_MS: u64 = 50;
 
 /// What a [`Server`] needs to start, whatever its role.
 pub struct ServerConfig {
@@ -88,6 +91,7 @@ pub struct Server<L: Leader> {
     recent_calls: RecentCalls,
     tail_answers: TailAnswers,
     complaints: Complaints,
+    stale_pings: StalePings,
     distances: Distances,
     connections: connections::Connections,
     mover: Mover,
@@ -141,6 +145,7 @@ impl<L: Leader> Server<L> {
             recent_calls: RecentCalls::default(),
             tail_answers: TailAnswers::default(),
             complaints: Complaints::default(),
+            stale_pings: StalePings::default(),
             mover: Mover::default(),
             old_frames: OldFrames::default(),
             room: Room::default(),
@@ -259,13 +264,16 @@ impl<L: Leader> Server<L> {
             && may_call(&self.newest.network, from, self.group)
         {
             self.distances.hear(from, delay_ms, host.uptime_ms());
+            self.complaints.note_found(from);
         }
         match message {
+            Message::Ping { .. } if !self.stale_pings.admit(&route, host.uptime_ms()) => return,
             Message::Ping { .. } if !self.replica.is_leading() => {
                 if from.is_gateway() {
                     route.send(host, &Message::NotLeading);
                 }
-                return self.refer_to_leader(host, &route, &message);
+                self.refer_to_leader(host, &route, &message);
+                return self.report_search(host, from);
             }
             Message::Check { job, revision, bundles } if from.group == self.group => {
                 return self.check_for_leader(host, from, (job, revision, bundles));
@@ -323,6 +331,21 @@ impl<L: Leader> Server<L> {
         }
     }
 
+    fn report_search(&self, host: &mut dyn Host, caller: NodeId) {
+        let Some(number) = self.replica.leader() else { return };
+        // A ping that waits on a connection that moves will arrive.
+        let sent_ms = host.uptime_ms().saturating_sub(PING_UNDER_WAY_MS);
+        if !host.is_carrying(NodeId { group: self.group, number }, Channel::Service, sent_ms) {
+            self.replica.report_search(host, number, caller);
+        }
+    }
+
+    fn hear_of_search(&mut self, host: &mut dyn Host, route: &Route) {
+        if self.lead.is_some() && route.lies_in(&self.newest.network) {
+            self.complaints.hear_of_search(host, self.distances.network.working(), &mut self.replica, route);
+        }
+    }
+
     fn hear_of_history(&mut self, host: &mut dyn Host, from: NodeId, message: HistoryMessage) {
         match message {
             HistoryMessage::ShortOfRoom => self.room.hear_short(from, host.uptime_ms()),
@@ -347,7 +370,9 @@ impl<L: Leader> Process for Server<L> {
         self.replica.renew_lead_after_sleep(host);
         match channel {
             Channel::Replication => {
-                self.replica.receive(host, from, message);
+                if let Some(caller) = self.replica.receive(host, from, message) {
+                    self.hear_of_search(host, &Route::through(from, caller));
+                }
                 self.hear_archives_file(host);
             }
             Channel::Service => match Message::decode(&message, from) {

@@ -9,6 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use sb_host::{Channel, Host};
 use sb_protocol::{Name, NodeId};
 use sb_store::FrameRange;
 
@@ -126,8 +127,24 @@ impl Download {
         }
     }
 
+    /// Puts off the requests whose answers may be arriving.
+    pub fn wait_for_links(&mut self, host: &dyn Host) {
+        self.asked.values_mut().for_each(|it| _ = it.tries.wait_for_link(host, Channel::Replication));
+    }
+
     /// Sends the requests that are due. `sources` are in order of preference.
-    pub fn ask(&mut self, now_ms: u64, sources: &[NodeId], mut send: impl FnMut(NodeId, Transfer)) {
+    pub fn ask(&mut self, now_ms: u64, sources: &[NodeId], send: impl FnMut(NodeId, Transfer)) {
+        self.ask_within(WINDOW_BYTES, now_ms, sources, send);
+    }
+
+    /// The same, with a window of no more than so many `bytes`.
+    pub fn ask_within(
+        &mut self,
+        bytes: usize,
+        now_ms: u64,
+        sources: &[NodeId],
+        mut send: impl FnMut(NodeId, Transfer),
+    ) {
         let is_refused = |_: &_, request: &mut Request| {
             !request.passed_over.is_empty()
                 && sources.iter().all(|source| request.passed_over.contains(source))
@@ -142,11 +159,13 @@ impl Download {
             self.waiting.extend(self.resting.drain(..));
         }
         while self.ranges_pending() - self.waiting.len() < WINDOW_RANGES
-            && self.window().map(|range| range.bytes()).sum::<usize>() < WINDOW_BYTES
+            && self.window().map(|range| range.bytes()).sum::<usize>() < bytes.min(WINDOW_BYTES)
             // Hashes must be on the disk before the frames that they judge.
             && let level = self.window().map(|range| range.level()).max()
             && let Some(range) = self.waiting.pop_front_if(|range| Some(range.level()) >= level)
         {
+            let (range, rest) = range.split(bytes);
+            rest.into_iter().for_each(|rest| self.waiting.push_front(rest));
             self.asked.entry(range).or_default();
         }
         for (range, Request { tries, .. }) in &mut self.asked {

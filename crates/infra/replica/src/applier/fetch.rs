@@ -178,6 +178,7 @@ impl<M: Machine> Applier<M> {
             Step::Asking => (true, false),
             Step::Working => (false, false),
             Step::Downloading(target) => {
+                target.head.wait_for_link(host);
                 target.head.ask(now_ms, |to, request| request.send(host, self.config.id, to));
                 let is_stuck = self.download.is_stuck(sources) || target.head.is_stuck(sources);
                 (is_stuck, self.download.ranges_left() == 0 && target.head.bytes_left() == 0)

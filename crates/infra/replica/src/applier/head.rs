@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use sb_host::{Channel, Host};
 use sb_protocol::NodeId;
 
 use crate::{Pace, Transfer, Tries};
 
-/// The most pieces that are asked for at once.
-const WINDOW_PIECES: usize = 4;
+/// The most that is asked for at once, in pieces and in bytes. One piece is in any case.
+const WINDOW_PIECES: usize = 64;
+const WINDOW_BYTES: usize = 4 << 20;
 
 /// A head that is being fetched.
 #[derive(Debug, Default)]
@@ -53,10 +55,21 @@ impl HeadDownload {
         self.bytes_left() > 0 && (self.is_refused || self.piece_bytes == 0 || !has_source)
     }
 
+    /// Puts off the requests whose answers may be arriving.
+    pub fn wait_for_link(&mut self, host: &dyn Host) {
+        self.asked.values_mut().for_each(|it| _ = it.wait_for_link(host, Channel::Replication));
+    }
+
     /// Sends the requests that are due.
-    pub fn ask(&mut self, now_ms: u64, mut send: impl FnMut(NodeId, Transfer)) {
+    pub fn ask(&mut self, now_ms: u64, send: impl FnMut(NodeId, Transfer)) {
+        self.ask_within(WINDOW_BYTES, now_ms, send);
+    }
+
+    /// The same, with a window of no more than so many `bytes`.
+    pub fn ask_within(&mut self, bytes: usize, now_ms: u64, mut send: impl FnMut(NodeId, Transfer)) {
         let Some(source) = self.source else { return };
-        while self.asked.len() < WINDOW_PIECES && self.length_at(self.next_offset) > 0 {
+        let pieces = (bytes.min(WINDOW_BYTES) / self.piece_bytes.max(1) as usize).clamp(1, WINDOW_PIECES);
+        while self.asked.len() < pieces && self.length_at(self.next_offset) > 0 {
             self.asked.insert(self.next_offset, Tries::default());
             self.next_offset += self.length_at(self.next_offset);
         }

@@ -319,6 +319,7 @@ impl<M: Machine> Applier<M> {
             spawn(host, Lane::Store, move || Ok(StoreNews::Accepted(arrived.write(&*disk, own.as_slice())?)));
         }
         let sources = consensus.sources(host.uptime_ms());
+        self.download.wait_for_links(host);
         self.download.ask(host.uptime_ms(), &sources, |to, request| request.send(host, self.config.id, to));
         self.advance_fetch(host, consensus, &sources);
     }

@@ -18,6 +18,10 @@ const MAX_SERVING: usize = 128;
 /// A head is kept for this long after a peer last asked for it, however many checkpoints follow.
 const KEEP_HEAD_MS: u64 = 10_000;
 
+/// A head goes in about so many pieces, so that whoever is behind a thin link can take it a little at a time.
+const HEAD_PIECES: usize = 64;
+const LEAST_PIECE_BYTES: usize = 32 << 10;
+
 /// The head of a checkpoint that a peer has been offered.
 pub(super) struct OfferedHead {
     index: u64,
@@ -96,18 +100,23 @@ impl<M: Machine> Applier<M> {
     pub(super) fn offer(&mut self, host: &mut dyn Host, to: NodeId, checkpoint: Checkpoint) {
         let (index, mut manifest) = (checkpoint.index(), checkpoint.manifest);
         let (head, until_ms) = (manifest.head.clone(), host.uptime_ms() + KEEP_HEAD_MS);
-        manifest.head.truncate(self.config.message_bytes as usize);
+        manifest.head.truncate(self.piece_bytes(&head));
         let offer = Transfer::Manifest { manifest: manifest.encode().into(), head_bytes: head.len() as u64 };
         offer.send(host, self.config.id, to);
         self.offered_heads.insert(to, OfferedHead { index, head, until_ms });
+    }
+
+    fn piece_bytes(&self, head: &[u8]) -> usize {
+        (head.len() / HEAD_PIECES).max(LEAST_PIECE_BYTES).min(self.config.message_bytes as usize)
     }
 
     fn serve_head(&mut self, host: &mut dyn Host, to: NodeId, index: u64, offset: u64) {
         let mut piece = Bytes::new();
         if let Some(offered) = self.offered_heads.get_mut(&to).filter(|offered| offered.index == index) {
             offered.until_ms = host.uptime_ms() + KEEP_HEAD_MS;
-            piece = offered.head.slice(offered.head.len().min(offset as usize)..);
-            piece.truncate(self.config.message_bytes as usize);
+            let head = offered.head.clone();
+            piece = head.slice(head.len().min(offset as usize)..);
+            piece.truncate(self.piece_bytes(&head));
         }
         Transfer::Head { index, offset, piece }.send(host, self.config.id, to);
     }

@@ -6,7 +6,7 @@ use raft::{
     ProgressState,
     eraftpb::{self, MessageType},
 };
-use sb_host::{Channel, Host, Point};
+use sb_host::{Channel, Host, Interest, Point};
 use sb_protocol::NodeId;
 
 use super::{Consensus, home::Calm, quorum::Quorum, raft_id};
@@ -61,6 +61,8 @@ struct Follower {
     heard_at_ms: Option<u64>,
     /// An entry appended after its present incarnation was seen to have no floor.
     admission: Option<Position>,
+    /// In the entries that this lead has sent to its present incarnation.
+    interest: Interest,
     sent: Option<Sent>,
 }
 
@@ -79,6 +81,10 @@ impl Lead {
     /// When the follower last answered an entry or a heartbeat of this lead.
     pub(super) fn answered_ms(&self, number: u16) -> Option<u64> {
         self.followers.get(&number)?.heard_at_ms
+    }
+
+    pub(super) fn interest_in_entries_to(&self, number: u16) -> Option<&Interest> {
+        Some(&self.followers.get(&number)?.interest)
     }
 
     /// When anything last moved, or nothing waited.

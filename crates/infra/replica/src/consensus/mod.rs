@@ -298,7 +298,7 @@ impl Consensus {
                 self.hear_start_of_tail(host, from, wanted, &entries);
                 self.hear_entries(host, from, wanted, entries);
             }
-            Message::Transfer(_) => unreachable!("the applier takes these"),
+            Message::Transfer(_) | Message::SoughtBy(_) => unreachable!("the replica passes these elsewhere"),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::mem;
 
 use raft::eraftpb::{self, MessageType};
-use sb_host::Host;
+use sb_host::{Channel, Host};
 use sb_protocol::{NodeId, sabotage::Bug};
 
 use super::{Consensus, number_of};
@@ -107,14 +107,19 @@ impl Consensus {
         }) {
             return;
         }
+        let has_entries = !message.entries.is_empty();
         let message = RaftMessage::from_raft(message);
         let (sent_ms, digest) = (host.uptime_ms(), self.digest_for(to));
         let unread_ms = sent_ms.saturating_sub(self.read_by_ms);
-        Message::Raft { from: self.incarnation, to: incarnation, sent_ms, unread_ms, digest, message }.send(
-            host,
-            self.config.id,
-            to,
-        );
+        let message =
+            Message::Raft { from: self.incarnation, to: incarnation, sent_ms, unread_ms, digest, message };
+        match self.lead.as_ref().filter(|_| has_entries).and_then(|lead| lead.interest_in_entries_to(to)) {
+            Some(interest) => {
+                let to = NodeId { number: to, ..self.config.id };
+                host.send_while(interest, to, Channel::Replication, Box::new(move || message.encode()));
+            }
+            None => message.send(host, self.config.id, to),
+        }
     }
 
     pub(super) fn incarnation_of(&self, number: u16) -> Option<Incarnation> {

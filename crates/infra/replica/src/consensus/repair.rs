@@ -11,7 +11,7 @@ use sb_protocol::NodeId;
 
 use super::Consensus;
 use crate::{
-    Answers, Pace, Standing, Tries,
+    Pace, Standing, Tries,
     log::{Chain, Entry, Log, Position, Salvage, SnapshotMeta},
     message::{Message, Report},
     peer::Peer,
@@ -32,8 +32,6 @@ pub(super) struct Repair {
     blocked_since_ms: Option<u64>,
     wanted: Option<Wanted>,
     pace: Pace,
-    /// To the peers that have asked, each for the entries up to a position.
-    answers: Answers<(u16, Position)>,
 }
 
 /// The entry that was last asked for.
@@ -183,6 +181,7 @@ impl Consensus {
         if sources.iter().any(is_heard) {
             sources.retain(is_heard);
         }
+        wanted.tries.wait_for_link(host, Channel::Replication);
         let asked = wanted.asked.and_then(|number| self.peers.get(&number));
         let is_lost = asked.is_some_and(|peer| Some(peer.answered_up_to_ms) > wanted.tries.last_ms());
         if (is_lost || now_ms >= self.repair.pace.due_ms(&wanted.tries, self.round_trip_ms()))
@@ -209,18 +208,16 @@ impl Consensus {
         self.absorb();
     }
 
-    pub(super) fn serve_entries(&mut self, host: &mut dyn Host, to: u16, wanted: Position) {
+    pub(super) fn serve_entries(&self, host: &mut dyn Host, to: u16, wanted: Position) {
         // A leader sends a member all that it lacks. Its heartbeats then come late, so the member may not know of it.
         let report = self.peers.get(&to).and_then(|peer| peer.report.as_ref());
         let is_being_sent = self.leader().is_some()
             && self.members.contains(to)
             && report.is_some_and(|it| it.standing != Standing::Good)
             && self.log().get(wanted.index).is_some_and(|entry| entry.position == wanted);
-        if is_being_sent || self.repair.answers.is_under_way(host, &(to, wanted)) {
+        if is_being_sent {
             return;
         }
-        let asker = NodeId { number: to, ..self.config.id };
-        self.repair.answers.add(host, (asker, Channel::Replication), (to, wanted), 0);
         let find = |position: Position| {
             let in_log = self.log().get(position.index).filter(|entry| entry.position == position);
             in_log.or_else(|| self.repair.salvage.get(position))

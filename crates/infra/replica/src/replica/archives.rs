@@ -70,6 +70,11 @@ impl<M: Machine> Replica<M> {
         self.config.serves_unprotected && !self.waits_for_archives && self.consensus.is_unprotected()
     }
 
+    /// Whether it writes its log faster than its link can take that to the archives.
+    pub fn is_link_to_archives_full(&self) -> bool {
+        self.consensus.is_link_to_archives_full()
+    }
+
     /// Whether the archives have borne out `barrier`. Only a replica that serves unprotected confirms one before that.
     pub fn is_protected(&self, barrier: Barrier) -> bool {
         Some(barrier) <= self.consensus.protected_barrier()

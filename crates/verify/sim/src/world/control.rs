@@ -81,6 +81,7 @@ impl World {
             clock_error_ms: self.dice.within(0..=2 * MAX_CLOCK_ERROR_MS) as i64 - MAX_CLOCK_ERROR_MS as i64,
             running: None,
             memento: Vec::new(),
+            sent_lately: Default::default(),
             still_booted_ms: None,
             life: 0,
             skew_at_start_ms: 0,
@@ -191,6 +192,7 @@ impl World {
                 self.hang_up(id);
             }
         }
+        self.line.hang_up(id);
         self.nodes[self.places[&id]].stop(&mut self.dice);
     }
 

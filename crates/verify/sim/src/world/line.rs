@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use sb_host::Channel;
+use sb_host::{Channel, WeakInterest};
 use sb_protocol::NodeId;
 
 use super::Event;
 
 /// What TLS, TCP and IP add to a short message.
 const HEADER_BYTES: u64 = 80;
+/// A message arrives slowly once it has been doing so for this long...
+const SLOW_MS: u64 = 20;
+/// ...and its receiver remembers that for this long.
+const STAYS_SLOW_MS: u64 = 250;
 
 /// The sender, the receiver and the channel.
 type Connection = (NodeId, NodeId, Channel);
@@ -22,15 +26,27 @@ pub(crate) struct Line {
     /// All that has been put on it, towards the nodes and away from them.
     pub(crate) bytes: [u64; 2],
     queues: BTreeMap<Connection, VecDeque<Parcel>>,
+    /// When each connection last carried some of a slow message.
+    slow_ms: BTreeMap<Connection, u64>,
 }
 
 /// A message that is on the line.
 struct Parcel {
     sent_ms: u64,
+    /// When its first byte passed.
+    begun_ms: Option<u64>,
+    /// Only one that has had to wait can be abandoned.
+    interest: Option<WeakInterest>,
     bytes_left: u64,
     event: Event,
     /// How long the rest of its way takes.
     way_ms: u64,
+}
+
+impl Parcel {
+    fn is_abandoned(&self) -> bool {
+        self.begun_ms.is_none() && self.interest.as_ref().is_some_and(WeakInterest::has_lapsed)
+    }
 }
 
 impl Line {
@@ -38,7 +54,7 @@ impl Line {
     pub(super) fn take(
         &mut self,
         connection: Connection,
-        length: usize,
+        (length, interest): (usize, Option<WeakInterest>),
         now_ms: u64,
         (event, way_ms): (Event, u64),
     ) -> Option<(Event, u64)> {
@@ -48,8 +64,11 @@ impl Line {
         }
         let bytes_left = length as u64 + HEADER_BYTES;
         self.bytes[usize::from(is_outward)] += bytes_left;
-        self.queues.entry(connection).or_default().push_back(Parcel {
+        let queue = self.queues.entry(connection).or_default();
+        queue.push_back(Parcel {
             sent_ms: now_ms,
+            begun_ms: None,
+            interest: interest.filter(|_| queue.front().is_some_and(|it| it.sent_ms < now_ms)),
             bytes_left,
             event,
             way_ms,
@@ -58,7 +77,7 @@ impl Line {
     }
 
     /// Works for one millisecond. Returns the messages that have passed, each with the rest of its way.
-    pub(super) fn tick(&mut self) -> Vec<(Event, u64)> {
+    pub(super) fn tick(&mut self, now_ms: u64) -> Vec<(Event, u64)> {
         let mut passed = Vec::new();
         for is_outward in [false, true] {
             let is_this_way = |connection: &Connection| self.nodes.contains(&connection.0) == is_outward;
@@ -67,8 +86,14 @@ impl Line {
                 && let busy @ 1.. = self.queues.keys().filter(|it| is_this_way(it)).count()
             {
                 let share = bytes.div_ceil(busy as u64);
-                for (_, queue) in self.queues.iter_mut().filter(|it| is_this_way(it.0)) {
+                for (&connection, queue) in self.queues.iter_mut().filter(|it| is_this_way(it.0)) {
+                    if queue.pop_front_if(|it| it.is_abandoned()).is_some() {
+                        continue;
+                    }
                     let first = queue.front_mut().expect("no queue is empty");
+                    if now_ms >= *first.begun_ms.get_or_insert(now_ms) + SLOW_MS {
+                        self.slow_ms.insert(connection, now_ms);
+                    }
                     let carried = share.min(bytes).min(first.bytes_left);
                     (first.bytes_left, bytes) = (first.bytes_left - carried, bytes - carried);
                     passed
@@ -78,6 +103,16 @@ impl Line {
             }
         }
         passed
+    }
+
+    /// Drops all that is on its way to or from `node`, whose process has ended.
+    pub(super) fn hang_up(&mut self, node: NodeId) {
+        self.queues.retain(|&(from, to, _), _| from != node && to != node);
+    }
+
+    /// See [`sb_host::Host::is_bringing`].
+    pub(super) fn is_bringing(&self, connection: Connection, now_ms: u64) -> bool {
+        self.slow_ms.get(&connection).is_some_and(|at_ms| now_ms < at_ms + STAYS_SLOW_MS)
     }
 
     /// See [`sb_host::Host::is_carrying`].

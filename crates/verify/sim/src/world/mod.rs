@@ -27,7 +27,7 @@ pub(crate) use role::Role;
 use sb_client::api::Request;
 use sb_gateway::{CallId, FeedId, Origin, Output};
 use sb_group::Message;
-use sb_host::{Bytes, Channel, Fatal, Host, Lane, MAX_MESSAGE_BYTES, Point};
+use sb_host::{Bytes, Channel, Fatal, Host, Lane, MAX_MESSAGE_BYTES, Point, WeakInterest};
 use sb_protocol::{ArchiveSets, BuilderInfo, Name, Network, NodeId, wire};
 pub(crate) use stalls::LongStall;
 
@@ -205,13 +205,17 @@ impl World {
         world.has_had_rounds = world.has_rounds();
         world.ids().into_iter().for_each(|id| world.add_node(id, !id.is_gateway()));
         world.archive_ids().into_iter().for_each(|id| world.add_node(id, true));
+        if let Some((site, bytes_per_ms)) = world.plan.line {
+            world.line.nodes = world.places.keys().copied().filter(|id| id.number % 3 == site).collect();
+            world.line.bytes_per_ms = bytes_per_ms;
+        }
         world
     }
 
     /// Lets one millisecond pass.
     pub(crate) fn tick(&mut self) {
         self.now_ms += 1;
-        self.line.tick().into_iter().for_each(|it| self.schedule_after(it));
+        self.line.tick(self.now_ms).into_iter().for_each(|it| self.schedule_after(it));
         let limit = self.events + MAX_EVENTS_PER_MS;
         while let Some(mut due) = self.queue.first_entry().filter(|due| *due.key() <= self.now_ms) {
             let Some(event) = due.get_mut().pop_front() else {
@@ -362,6 +366,7 @@ impl World {
             dice: &mut self.dice,
             disk: &node.disk,
             memento: &mut node.memento,
+            sent_lately: &mut node.sent_lately,
             node: node.id,
             history: &self.history,
             line: &self.line,
@@ -402,10 +407,9 @@ impl World {
 
     fn carry_out(&mut self, place: usize, outbox: &mut Outbox) {
         let id = self.nodes[place].id;
-        outbox
-            .messages
-            .drain(..)
-            .for_each(|(to, channel, bytes)| self.send(place, Letter { from: id, to, channel, bytes }));
+        outbox.messages.drain(..).for_each(|(to, channel, bytes, interest)| {
+            self.send(place, Letter { from: id, to, channel, bytes }, interest)
+        });
         for (lane, job) in outbox.jobs.drain(..) {
             let node = &mut self.nodes[place];
             if let Some(running) = &mut node.running {
@@ -419,7 +423,7 @@ impl World {
     }
 
     /// Takes what a process sends.
-    fn send(&mut self, place: usize, mut letter: Letter) {
+    fn send(&mut self, place: usize, mut letter: Letter, interest: Option<WeakInterest>) {
         let (Letter { from, to, channel, .. }, length) = (letter.clone(), letter.bytes.len());
         if length > MAX_MESSAGE_BYTES {
             return self.breach(Check::TooLong, format!("{from} sends {length} bytes to {to}"));
@@ -445,19 +449,19 @@ impl World {
         if let Some(close_ms) = self.plan.batches_until_ms.filter(|_| channel == Channel::Service)
             && let Some(batch) = links::first_batch(&bytes)
         {
-            self.transmit(place, to, channel, batch);
+            self.transmit(place, to, channel, batch, None);
             // The builder finds that the ledger lacks its call, and makes it again.
             if self.now_ms % self.network.slot_ms < close_ms {
                 return;
             }
         }
-        self.transmit(place, to, channel, bytes);
+        self.transmit(place, to, channel, bytes, interest);
     }
 
     /// Sends a letter that the liar has kept or made, if its sender runs.
     pub(crate) fn post(&mut self, Letter { from, to, channel, bytes }: Letter) {
         if self.node(from).running.is_some() && bytes.len() <= MAX_MESSAGE_BYTES {
-            self.transmit(self.places[&from], to, channel, bytes);
+            self.transmit(self.places[&from], to, channel, bytes, None);
         }
     }
 
@@ -470,7 +474,14 @@ impl World {
     }
 
     /// As over a connection, nothing that is sent before a node starts reaches it.
-    fn transmit(&mut self, from: usize, to: NodeId, channel: Channel, message: Bytes) {
+    fn transmit(
+        &mut self,
+        from: usize,
+        to: NodeId,
+        channel: Channel,
+        message: Bytes,
+        interest: Option<WeakInterest>,
+    ) {
         let Node { id, ref conditions, .. } = self.nodes[from];
         let network = self.nodes[from].routed_by();
         let is_reached = self.knows(from, to) && !conditions.cut_from.contains(&to);
@@ -496,7 +507,8 @@ impl World {
                 let input = Input::Message(id, channel, message.clone());
                 let parcel =
                     (Event { place, life: self.nodes[place].life, input }, way_ms + delay_ms + chance_ms);
-                let spared = self.line.take((id, to, channel), message.len(), self.now_ms, parcel);
+                let spared =
+                    self.line.take((id, to, channel), (message.len(), interest.clone()), self.now_ms, parcel);
                 spared.into_iter().for_each(|it| self.schedule_after(it));
             }
         }

@@ -62,6 +62,7 @@ pub(crate) struct Node {
     pub(super) running: Option<Running>,
     /// What its last process has left for the next.
     pub(super) memento: Vec<u8>,
+    pub(super) sent_lately: sb_host::SentLately,
     /// The [`Running::booted_ms`] of a process that has ended while its machine runs on.
     pub(super) still_booted_ms: Option<u64>,
     /// How often it has started. What was meant for an earlier life is dropped.

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use sb_host::{Bytes, Channel, HistoryStore, HistoryUse, Host, Job, Lane, MemoryDisk, Point};
+use sb_host::{
+    Bytes, Channel, Encode, HistoryStore, HistoryUse, Host, Interest, Job, Lane, MemoryDisk, Point,
+    SentLately, WeakInterest,
+};
 use sb_protocol::{HistorySettings, NodeId};
 
 use super::{history::SharedHistory, line::Line, stalls::Stalls};
@@ -16,6 +19,7 @@ pub(super) struct Turn<'a> {
     pub(super) dice: &'a mut Dice,
     pub(super) disk: &'a MemoryDisk,
     pub(super) memento: &'a mut Vec<u8>,
+    pub(super) sent_lately: &'a mut SentLately,
     pub(super) node: NodeId,
     pub(super) history: &'a SharedHistory,
     pub(super) line: &'a Line,
@@ -30,7 +34,7 @@ pub(super) struct Turn<'a> {
 /// What a process has sent and spawned.
 #[derive(Default)]
 pub(super) struct Outbox {
-    pub(super) messages: Vec<(NodeId, Channel, Bytes)>,
+    pub(super) messages: Vec<(NodeId, Channel, Bytes, Option<WeakInterest>)>,
     pub(super) jobs: Vec<(Lane, Job)>,
 }
 
@@ -86,9 +90,20 @@ impl Host for Turn<'_> {
     }
 
     fn send(&mut self, to: NodeId, channel: Channel, message: Bytes) {
-        if self.is_alive() {
-            self.outbox().messages.push((to, channel, message));
+        let is_carrying = |sent_ms| self.line.is_carrying((self.node, to, channel), sent_ms);
+        if self.is_alive() && self.sent_lately.admit((to, channel), &message, || self.now_ms, is_carrying) {
+            self.outbox().messages.push((to, channel, message, None));
         }
+    }
+
+    fn send_while(&mut self, interest: &Interest, to: NodeId, channel: Channel, encode: Encode) {
+        if self.is_alive() {
+            self.outbox().messages.push((to, channel, encode(), Some(interest.downgrade())));
+        }
+    }
+
+    fn is_bringing(&self, from: NodeId, channel: Channel) -> bool {
+        self.line.is_bringing((from, self.node, channel), self.now_ms)
     }
 
     fn is_carrying(&mut self, to: NodeId, channel: Channel, sent_ms: u64) -> bool {

@@ -117,10 +117,8 @@ fn is_stuck_behind_a_wrong_mtu(seed: u64, age_ms: u64) -> bool {
     story.leader(CASH) == leader && !story.tally(&bundles).contains_key("applied")
 }
 
-/// Known issue 836. The builder has used up its ways to the leader before it has cause to complain,
-/// with about half of these seeds.
+/// With about half of these seeds, the builder has used up its ways to the leader before it has cause to complain.
 #[test]
-#[should_panic(expected = "it keeps the lead, and no bundle lands")]
 fn a_leader_whose_link_drops_large_packets_passes_the_lead_on_though_its_ledger_has_only_bundles() {
     for seed in 0..20 {
         let is_stuck = is_stuck_behind_a_wrong_mtu(seed, 45 * seed);

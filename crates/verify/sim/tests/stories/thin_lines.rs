@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use sb_client::api::SendBundles;
-use sb_protocol::Name;
+use sb_protocol::{Name, NodeId};
 use sb_sim::Story;
 
-use crate::{CASH, FEES, THREE_LEDGERS, genesis, narrow_links::fill_log, unprotected::start};
+use crate::{BUILDER, CASH, FEES, THREE_LEDGERS, genesis, narrow_links::fill_log, unprotected::start};
 
 #[test]
 fn a_restarted_replica_is_sent_little_more_than_it_lacks() {
@@ -30,9 +30,14 @@ fn a_restarted_replica_is_sent_little_more_than_it_lacks() {
 
 /// Sends 400 bundles a second.
 fn keep_busy(story: &mut Story, seconds: u64) {
+    send_bundles(story, 20, seconds);
+}
+
+/// Sends a `batch` every 50 ms.
+fn send_bundles(story: &mut Story, batch: usize, seconds: u64) {
     for turn in 0..20 * seconds {
         let bundles =
-            (0..20).map(|_| story.sign_payment(&Story::user(1), 60, &[CASH, FEES]).into()).collect();
+            (0..batch).map(|_| story.sign_payment(&Story::user(1), 60, &[CASH, FEES]).into()).collect();
         story.begin(turn as u16 % 2, SendBundles { bundles, notify: None });
         story.wait_ms(50);
     }
@@ -71,9 +76,39 @@ fn a_ledger_whose_line_has_five_times_its_need_recovers_from_a_pause() {
     (0..2).for_each(|seed| assert_recovers_from_a_pause(seed, 5));
 }
 
-// Known issue 834: the gateways' tails and the archives' checkpoints take all that such a line has to spare.
 #[test]
-#[should_panic(expected = "it has not landed in time")]
 fn a_ledger_whose_line_has_twice_its_need_recovers_from_a_pause() {
-    assert_recovers_from_a_pause(0, 2);
+    (0..4).for_each(|seed| assert_recovers_from_a_pause(seed, 2));
+}
+
+/// Its replicas and its archive lack a minute of each log, and the archive two checkpoints of each group.
+#[test]
+fn a_site_that_was_down_for_a_minute_catches_up_on_twice_its_need_and_holds_up_no_single() {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(3, 1_000_000));
+    let groups = [CASH, FEES, BUILDER];
+    groups.into_iter().for_each(|group| story.make_leader(NodeId { group, number: 0 }));
+    let archive = story.archives()[2];
+    let site = Vec::from_iter(groups.map(|group| NodeId { group, number: 2 }).into_iter().chain([archive]));
+    let keep_busy = |story: &mut Story, seconds| send_bundles(story, 5, seconds);
+    story.put_behind_line(&site, 1 << 20);
+    keep_busy(&mut story, 30);
+    story.put_behind_line(&site, 2 * story.line_bytes()[0] / 30_000);
+
+    site.iter().for_each(|&id| story.kill(id));
+    keep_busy(&mut story, 60);
+    site.iter().for_each(|&id| story.boot(id));
+    for _ in 0..60 {
+        let single = story.sign_payment(&Story::user(2), 60, &[FEES]);
+        let ids = story.send_all(&[single]);
+        keep_busy(&mut story, 1);
+        assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 1)]));
+    }
+
+    let indexes = groups.map(|group| story.replica(NodeId { group, number: 0 }).unwrap().commit_index);
+    keep_busy(&mut story, 1);
+    for (group, index) in groups.into_iter().zip(indexes) {
+        assert!(story.replica(NodeId { group, number: 2 }).unwrap().commit_index >= index, "{group}");
+        let held = &story.archive(archive).unwrap().groups[&group];
+        assert!(held.is_serving && held.end >= Some(index), "{group}: {held:?}");
+    }
 }

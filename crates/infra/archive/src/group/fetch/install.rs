@@ -9,7 +9,7 @@ use std::{
     task::{Poll, ready},
 };
 
-use sb_host::Lane;
+use sb_host::{Channel, Lane};
 use sb_replica::{Accepted, Checkpoint, Download, RangeHashes};
 use sb_store::{FrameRange, StoreError, fetch};
 
@@ -69,17 +69,26 @@ impl Group {
         let Target { store, checkpoint, download, .. } =
             self.fetcher.target.as_mut().expect("a download has a target");
         let (group, store, now_ms, sources) = (context.group, *store, context.now_ms, [fetch.source]);
-        head.ask(now_ms, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
+        head.wait_for_link(context.host);
+        download.wait_for_links(context.host);
         let is_routine = matches!(fetch.purpose, Purpose::Next) && is_intact;
-        let is_ahead = self.fetcher.installed_at_ms.filter(|_| is_routine).is_some_and(|last_ms| {
-            let bytes = download.bytes_left();
-            fetch.pace.get_or_insert(Pace::new(now_ms, bytes, now_ms - last_ms)).is_ahead(now_ms, bytes)
-        });
+        let window_bytes =
+            self.fetcher.installed_at_ms.filter(|_| is_routine).map_or(Some(usize::MAX), |last_ms| {
+                let bytes = download.bytes_left().saturating_add(head.bytes_left());
+                let pace = fetch.pace.get_or_insert(Pace::new(now_ms, bytes, now_ms - last_ms));
+                pace.note_link(context.host.is_bringing(fetch.source, Channel::Replication));
+                pace.window_bytes(now_ms, bytes)
+            });
+        // Its source keeps a head only while that is being asked for, so it does not wait for a turn.
+        if let Some(bytes) = window_bytes {
+            head.ask_within(bytes, now_ms, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
+        }
         let is_large = !is_routine && download.bytes_left() > SMALL_FETCH_BYTES;
-        if is_ahead || is_large && !context.shared.turns.take(group, now_ms) {
-            fetch.until_ms = now_ms + context.patience_ms(TIMEOUT_MS);
-        } else {
-            download.ask(now_ms, &sources, |to, transfer| context.send(to, Exchange::Transfer(transfer)));
+        match window_bytes.filter(|_| !is_large || context.shared.turns.take(group, now_ms)) {
+            Some(bytes) => download.ask_within(bytes, now_ms, &sources, |to, transfer| {
+                context.send(to, Exchange::Transfer(transfer))
+            }),
+            None => fetch.until_ms = now_ms + context.patience_ms(TIMEOUT_MS),
         }
         if let Some(arrived) = download.take_arrived(group) {
             self.fetcher.is_writing = true;

@@ -9,9 +9,10 @@ mod pace;
 
 use std::task::{Poll, ready};
 
+use sb_host::Channel;
 use sb_protocol::NodeId;
 use sb_replica::{
-    Checkpoint, Download, HeadDownload, RangeHashes, Transfer,
+    Checkpoint, Download, HeadDownload, MAX_BEHIND_MS, RangeHashes, Transfer,
     archive::{End, Holding, Run, SignedEnd},
 };
 use sb_store::{FrameRange, Manifest};
@@ -65,6 +66,8 @@ struct Fetch {
     /// The fence when it began. Under a later one, the log may no longer be replaced.
     fence: u64,
     step: Step,
+    /// When it began, or last had an answer.
+    heard_ms: u64,
     until_ms: u64,
     pace: Option<Pace>,
 }
@@ -150,6 +153,7 @@ impl Group {
             purpose,
             fence: self.fence,
             step: Step::Asking,
+            heard_ms: context.now_ms,
             until_ms,
             pace: None,
         }));
@@ -214,6 +218,7 @@ impl Group {
             }
             _ => is_progress = false,
         }
+        fetch.heard_ms = context.now_ms;
         if is_progress {
             fetch.until_ms = context.now_ms + context.patience_ms(TIMEOUT_MS);
         }
@@ -257,6 +262,11 @@ impl Group {
 
     pub(super) fn advance_fetch(&mut self, context: &mut Context) {
         let Some(mut fetch) = self.fetcher.fetch.take() else { return self.ask_for_next(context) };
+        if context.now_ms < fetch.heard_ms + MAX_BEHIND_MS
+            && context.host.is_bringing(fetch.source, Channel::Replication)
+        {
+            fetch.until_ms = fetch.until_ms.max(context.now_ms + context.patience_ms(TIMEOUT_MS));
+        }
         loop {
             let next = match fetch.step {
                 Step::Checking { .. } if !self.fetcher.is_writing => self.check(context, &mut fetch),

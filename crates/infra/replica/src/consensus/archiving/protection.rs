@@ -10,6 +10,8 @@ use crate::{Barrier, Mark, Payload, Protection, archive::Report, consensus::Cons
 
 /// The group is unprotected once an entry or a barrier has waited for this long, and a round trip.
 const PATIENCE_MS: u64 = 100;
+/// The same while its entries are on their way over a full link. The gateways' tails would share that, and come no sooner.
+const FULL_LINK_PATIENCE_MS: u64 = 400;
 /// A connection to an archive is behind if it still carries what was sent so long, and a round trip, ago...
 const BEHIND_MS: u64 = 75;
 /// ...and for this long afterwards, in which the archive's report may be on its way.
@@ -126,15 +128,21 @@ impl Consensus {
     /// A leader wants help for as long as its own reports are overdue, even if the help is working. But it wants none while
     /// its entries are on their way to most archives. The followers' copies would share the link that keeps them.
     pub(super) fn consider_help(&mut self, host: &mut dyn Host, now_ms: u64) {
-        if self.lead.is_some() && (self.archiving.is_help_wanted || self.is_unprotected()) {
-            let since_ms = self.archiving.trail.passed_at_ms(self.reported_index());
-            let is_overdue =
-                self.is_unprotected() || since_ms.is_some_and(|it| now_ms >= it + self.longest_wait_ms());
+        let is_late =
+            |since_ms: Option<u64>| since_ms.is_some_and(|it| now_ms >= it + self.longest_wait_ms());
+        if self.lead.is_some() && (self.archiving.is_help_wanted || is_late(self.waiting_since_ms())) {
+            let is_overdue = is_late(self.waiting_since_ms())
+                || is_late(self.archiving.trail.passed_at_ms(self.reported_index()));
             if is_overdue && self.is_feeding_archives(host, now_ms) {
                 self.archiving.link_full_until_ms = now_ms + STAYS_BEHIND_MS;
             }
             self.archiving.is_help_wanted = is_overdue && now_ms >= self.archiving.link_full_until_ms;
         }
+    }
+
+    /// Whether its entries have lately been late only because the link to the archives was full.
+    pub(crate) fn is_link_to_archives_full(&self) -> bool {
+        self.turn_at_ms < self.archiving.link_full_until_ms
     }
 
     /// Whether most archives either keep up, or are behind a connection that moves, and some are the latter.
@@ -165,7 +173,8 @@ impl Consensus {
     }
 
     pub(super) fn impatient_at_ms(&self) -> Option<u64> {
-        Some(self.waiting_since_ms()? + self.longest_wait_ms())
+        let more_ms = if self.is_link_to_archives_full() { FULL_LINK_PATIENCE_MS - PATIENCE_MS } else { 0 };
+        Some(self.waiting_since_ms()? + self.longest_wait_ms() + more_ms)
     }
 
     /// Whether the archives have kept something waiting for too long, as of the last turn.

@@ -394,6 +394,7 @@ impl Consensus {
     fn want_entries(&mut self, host: &mut dyn Host, requests: impl IntoIterator<Item = (NodeId, Wanted)>) {
         let (now_ms, round_trip_ms) = (host.uptime_ms(), self.archives().map_or(0, |it| it.round_trip_ms()));
         let Attempt { tries, pace, .. } = self.attempt();
+        tries.wait_for_link(host, Channel::Replication);
         if now_ms >= pace.due_ms(tries, 2 * round_trip_ms) {
             for (id, wanted) in requests {
                 tries.add(id, now_ms);

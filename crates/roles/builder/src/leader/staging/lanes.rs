@@ -5,6 +5,8 @@ use std::{collections::VecDeque, sync::Arc};
 use sb_group::{Request, Window, WindowSize};
 use sb_protocol::{CheckedBundle, Load};
 
+use super::catching_up::CatchingUp;
+
 /// A ledger checks what it is sent in order, so it gets only this much of a backlog at a time.
 const BACKLOG_WINDOW: WindowSize = WindowSize { queue_ms: 100, least: 1024 };
 
@@ -38,6 +40,7 @@ pub(super) struct Lanes {
     /// The weight that has been sent, and not yet answered for.
     in_flight: usize,
     backlog_window: Window,
+    pub(super) catching_up: CatchingUp,
 }
 
 /// What one call to stage has carried.
@@ -47,6 +50,8 @@ pub(crate) struct Shipment {
     backlog_weight: usize,
     sent_ms: u64,
     had_no_queue: bool,
+    /// By the clock of [`CatchingUp`].
+    stamp: (u64, bool),
 }
 
 impl Lanes {
@@ -93,8 +98,8 @@ impl Lanes {
     /// As many as one call takes, which may be none.
     pub(super) fn take(&mut self, now_ms: u64) -> (Shipment, Vec<Arc<CheckedBundle>>) {
         let (mut taken, mut weight, mut shipped) = ([0; 4], 0, (Vec::new(), Vec::new()));
-        let backlog = Lane::Backlog as usize;
-        loop {
+        let (backlog, room) = (Lane::Backlog as usize, self.catching_up.room());
+        while weight < room {
             let may_give = |&lane: &usize| {
                 !self.lanes[lane].is_empty()
                     && (lane != backlog || self.backlog_window.has_room(BACKLOG_WINDOW))
@@ -112,12 +117,24 @@ impl Lanes {
         let had_no_queue = self.in_flight + weight <= 2 * BACKLOG_WINDOW.least;
         self.in_flight += weight;
         let (tickets, bundles) = shipped;
-        (Shipment { tickets, weight, backlog_weight: taken[backlog], sent_ms: now_ms, had_no_queue }, bundles)
+        let stamp = self.catching_up.sent(weight);
+        (
+            Shipment {
+                tickets,
+                weight,
+                backlog_weight: taken[backlog],
+                sent_ms: now_ms,
+                had_no_queue,
+                stamp,
+            },
+            bundles,
+        )
     }
 
     pub(super) fn answered(&mut self, shipment: &Shipment, now_ms: u64) {
         self.in_flight -= shipment.weight;
         self.backlog_window.remove(shipment.backlog_weight, shipment.backlog_weight);
         self.backlog_window.time(now_ms - shipment.sent_ms, shipment.had_no_queue);
+        self.catching_up.answered(shipment.weight, shipment.stamp, self.load.total());
     }
 }
