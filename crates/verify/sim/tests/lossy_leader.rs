@@ -302,10 +302,10 @@ fn bundles_land_through_two_relays_at_80_ms_each_way() {
 }
 
 /// For each of five phases, a story in which the leader is cut off from the gateways for 700 ms in every 1,300.
-fn far_leaders_that_are_cut_again_and_again() -> impl Iterator<Item = Story> {
-    (0..1300).step_by(260).map(|phase_ms| {
+fn far_leaders_that_are_cut_again_and_again(seed: u64) -> impl Iterator<Item = Story> {
+    (0..1300).step_by(260).map(move |phase_ms| {
         let network = Network { delay_ms: 80, ..Story::network(&[(PAYMENTS, 0)]) };
-        let mut story = Story::start(0, network, Story::genesis(2, 1000));
+        let mut story = Story::start(seed, network, Story::genesis(2, 1000));
         story.make_leader(LEADER);
         story.lose(move |now_ms, from, to, _| {
             is_between_leader_and_gateway(from, to) && (now_ms + phase_ms) % 1300 < 700
@@ -314,17 +314,27 @@ fn far_leaders_that_are_cut_again_and_again() -> impl Iterator<Item = Story> {
     })
 }
 
-/// Each cut costs a search, and at this distance the two together cost the single its slot.
+/// Each cut costs a search, and at this distance the two together can cost the single its slot.
 // Known issue: the first cuts of a far leader from its callers hold a single up.
 #[test]
 #[should_panic(expected = "the longest waits")]
 fn a_single_outlasts_two_cuts_of_its_leader_from_the_gateways_at_80_ms_each_way() {
-    assert_in_time(far_leaders_that_are_cut_again_and_again().map(|mut story| send_singles(&mut story)));
+    for mut story in (0..40).flat_map(far_leaders_that_are_cut_again_and_again) {
+        assert_in_time([send_singles(&mut story)]);
+    }
+}
+
+#[test]
+fn a_far_gateway_leaves_a_way_that_has_lost_pings_before_it_loses_a_call() {
+    let stories = far_leaders_that_are_cut_again_and_again(0);
+    let mut waits_ms = Vec::from_iter(stories.map(|mut story| send_singles(&mut story)));
+    waits_ms.sort_unstable();
+    assert!(waits_ms[2] < 1600, "the longest waits, in ms: {waits_ms:?}");
 }
 
 #[test]
 fn a_far_leader_that_is_cut_from_the_gateways_again_and_again_passes_the_lead_on() {
-    assert_in_time(far_leaders_that_are_cut_again_and_again().map(|mut story| {
+    assert_in_time(far_leaders_that_are_cut_again_and_again(0).map(|mut story| {
         send_singles(&mut story);
         assert_ne!(story.leader(CASH), LEADER);
         send_singles(&mut story)
