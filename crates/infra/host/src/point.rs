@@ -96,4 +96,6 @@ points! {
     CheckpointFetched = "checkpoint_fetched",
     /// A replica has found its files damaged.
     DamageFound = "damage_found",
+    /// A ledger has paused its rounds, so that a client can read a busy key.
+    PausedForRead = "paused_for_read",
 }

@@ -9,7 +9,7 @@ use sb_evm::{Config, Decided, Evm, Failures, MAX_WEIGHT_PER_BLOCK, Settled, Verd
 use sb_execution::{CellView, Key, Range, View};
 use sb_group::Change;
 use sb_ledger::engine::{
-    Ahead, Authority, Awaited, Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing,
+    Ahead, Authority, Chaining, Cut, Engine, EngineHead, EngineKind, Holding, HoldsShown, Landing,
     PartVerdict, Queried, Settling, Single, Turn, Usage,
 };
 use sb_protocol::{
@@ -23,7 +23,7 @@ use crate::{
     blocks::{Blocks, Closing},
     format::{Checkpoint, HashedBlock, Head, Tip},
     links::Links,
-    queries::{Cursors, EarlierHolds},
+    queries::Cursors,
     state::{
         Present, State,
         undo::{Author, Undo},
@@ -37,7 +37,6 @@ pub(crate) struct EvmEngine {
     pub(crate) blocks: Blocks,
     pub(crate) links: Links,
     pub(crate) cursors: Cursors,
-    pub(crate) earlier_holds: EarlierHolds,
     slot_ms: u64,
     /// The hash of a block that this command has stored.
     stored: Option<B256>,
@@ -126,7 +125,6 @@ impl Setup {
             state,
             blocks,
             cursors: Cursors::new(cursors),
-            earlier_holds: EarlierHolds::default(),
             slot_ms: self.slot_ms,
             stored: None,
         }))
@@ -243,7 +241,6 @@ impl Engine for EvmEngine {
     }
 
     fn flush(&mut self, _: &mut Store, effects: &mut Hash) {
-        self.earlier_holds = EarlierHolds::default();
         if let Some(block) = self.stored.take() {
             *effects = Hasher::new("effects").bytes(&effects.0).bytes(&block.0).finish();
         }
@@ -305,8 +302,8 @@ impl Engine for EvmEngine {
         self.answer(&self.evm, store, question, max_work_us)
     }
 
-    fn query_awaiting(&self, store: &Store, question: &[u8], max_work_us: u64, awaited: Awaited) -> Queried {
-        self.answer_awaiting(store, question, max_work_us, awaited)
+    fn can_answer_beside(&self, store: &Store, questions: &[&[u8]], links: &[LinkAt]) -> Vec<bool> {
+        self.are_answered_beside(store, questions, links)
     }
 
     fn apply_note(&mut self, note: &[u8]) {

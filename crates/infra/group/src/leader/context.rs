@@ -345,13 +345,6 @@ impl<L: Leader> Context<'_, L> {
         }
     }
 
-    /// The same for a `request` that is answered later, from what it has `found` now. If the followers find something else, it
-    /// is served again at once, and the role must then drop what it has found.
-    pub fn cross_check_ahead(&mut self, call: Call, request: Request, found: &Response) {
-        self.cross_check(call, request.clone(), found, Some(request));
-        self.resources.responder.note_answer_ahead(call);
-    }
-
     /// Answers a call with something that no loss of the log could make wrong.
     pub(crate) fn answer_at_once(&mut self, call: Call, response: Response) {
         self.renew_mark();

@@ -84,7 +84,6 @@ impl Request {
                 is_builder && ids.len() <= Self::MAX_LINK_WEIGHT
             }
             Self::Query { question, .. } => is_gateway && question.len() <= Self::MAX_QUESTION_BYTES,
-            Self::QueryAwaiting { .. } => false,
             Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
             // The number goes into a header, and every JSON reader must hold it exactly.
             Self::Offer { number, first, parts, .. } => {

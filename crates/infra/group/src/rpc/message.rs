@@ -136,8 +136,7 @@ pub enum Request {
     Cancel(Cancellation),
 
     /// Anyone to a ledger: these keys, now. If `patient`, first wait briefly for every one of them to
-    /// be certain; the answer may still hold some that are not. From format 12, a gateway's waits only for the rounds that
-    /// are open when it comes, and shows that moment with those of their parts that land.
+    /// be certain; the answer may still hold some that are not.
     Look { keys: Vec<Key>, patient: bool },
     /// Gateway to a ledger: whether its chain holds this bundle's part.
     Part(BundleId),
@@ -215,45 +214,12 @@ pub enum Request {
     Place(BundleId),
     /// Gateway to a ledger, from format 11: the decisions that it has settled on the rounds of `group` in the block at `height`.
     SettledRounds { height: u64, group: Name },
-    /// From format 12, a ledger's leader to its followers, in the cross-check of a `Query`: only the `awaited` parts put
-    /// that `question` in doubt.
-    QueryAwaiting { question: Bytes, awaited: Awaited },
     /// From format 12, gateway to a ledger: note every value that these `keys` have from now on, for a short while.
     /// A leader that watches too much already says [`Trouble::InDoubt`].
     Watch { token: u64, keys: Vec<Key> },
     /// Ends the `Watch` with this token. It is answered as a `Look` whose views allow for all those values, or with
     /// [`Trouble::InDoubt`] if the leader has not watched throughout.
     Watched(u64),
-}
-
-/// The open parts that a query waits for, where rounds overlap. Nobody had heard of a later one when the query came, and
-/// nothing that has landed can have followed from one.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Awaited {
-    /// Up to the last round that was open when it came.
-    pub open: RoundPlace,
-    /// Up to the last round that has landed, or that was open at a cut. Whoever had heard of an earlier one's outcome
-    /// may have sent what has landed.
-    pub overtaken: RoundPlace,
-}
-
-/// Where a round comes among all that one ledger holds.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RoundPlace {
-    height: u64,
-    number: u64,
-}
-
-impl RoundPlace {
-    /// That of `round`.
-    pub fn of(round: LinkAt) -> Self {
-        Self { height: round.height, number: round.number }
-    }
-
-    /// Whether `link` is this round or an earlier one, or has no rounds.
-    pub fn covers(self, link: LinkAt) -> bool {
-        !link.is_round() || Self::of(link) <= self
-    }
 }
 
 impl Request {

@@ -2,7 +2,6 @@
 
 use alloy_primitives::B256;
 use sb_eth::{Answer, At, Detail, LogFilter, MAX_HEADS, MAX_LOG_BLOCKS, Unanswerable};
-use sb_evm::Evm;
 use sb_ledger::engine::Reply;
 use sb_protocol::{sabotage::Bug, wire};
 use sb_store::{HashSearch, Store};
@@ -81,13 +80,13 @@ impl EvmEngine {
         })
     }
 
-    pub(super) fn logs(&self, evm: &Evm, store: &Store, filter: LogFilter) -> Reply {
+    pub(super) fn logs(&self, store: &Store, filter: LogFilter) -> Reply {
         let (first, last) = (self.name(store, filter.from), self.name(store, filter.to));
         // Whoever got a part of the range would take it for all, and never ask for the rest.
         if matches!((&first, &last), (Named::Future, _) | (_, Named::Future)) {
             return refuse(Unanswerable::BadRange);
         }
-        if let Some(wait) = self.wait_for_logs(evm, &filter) {
+        if let Some(wait) = self.wait_for_logs(&filter) {
             return wait;
         }
         self.read(store, move |blocks| {
@@ -100,14 +99,14 @@ impl EvmEngine {
     }
 
     /// A search that runs up to the present must not leave out a log of a part that another ledger may have shown.
-    fn wait_for_logs(&self, evm: &Evm, filter: &LogFilter) -> Option<Reply> {
+    fn wait_for_logs(&self, filter: &LogFilter) -> Option<Reply> {
         let tip = self.blocks.tip();
         let is_behind = match filter.to {
             At::Latest => false,
             At::Finalized => self.heads().finalized < tip.last_with_parts,
             At::Number(_) | At::Hash(_) => return None,
         };
-        if is_behind || evm.may_log(&filter.addresses) || !self.links.owed().is_empty() {
+        if is_behind || self.evm.may_log(&filter.addresses) || !self.links.owed().is_empty() {
             return Some(Reply::InDoubt);
         }
         let mut settled = tip.settled.iter().flat_map(|it| &it.steps).flat_map(|step| &step.logs);

@@ -5,12 +5,11 @@
 //! about the present, by a hash or at `latest` or `finalized`, waits until no such part could change its answer.
 //! A question about a numbered block never waits: that block will not change.
 
-mod awaited;
 mod cursors;
 mod history;
+mod pauses;
 mod state;
 
-pub(crate) use awaited::EarlierHolds;
 use bytes::Bytes;
 pub(crate) use cursors::{Cursors, Logged};
 use sb_eth::{Answer, Heads, Info, Query, Unanswerable};
@@ -50,7 +49,7 @@ impl EvmEngine {
             Query::BlockHeads { newest, count } => self.block_heads(store, newest, count),
             Query::Transaction { hash } => self.transaction(store, hash),
             Query::TransactionAt { at, index } => self.transaction_at(store, at, index),
-            Query::Logs(filter) => self.logs(evm, store, filter),
+            Query::Logs(filter) => self.logs(store, filter),
             Query::FreeNonce { account, is_pending } => self.free_nonce(account, is_pending),
             Query::RaiseCursor { filter, at_least } => {
                 Reply::Unchecked(wire::encode(&Answer::Word(self.cursors.raise(filter, at_least))).into())

@@ -62,11 +62,7 @@ impl Replica {
     }
 
     pub(crate) fn ask_bytes(&self, question: &[u8]) -> Result<Answer, No> {
-        Self::read(self.engine.query(&self.store, question, u64::MAX).reply)
-    }
-
-    pub(crate) fn read(reply: Reply) -> Result<Answer, No> {
-        let bytes = match reply {
+        let bytes = match self.engine.query(&self.store, question, u64::MAX).reply {
             Reply::Now(bytes) | Reply::Unchecked(bytes) => bytes,
             Reply::AfterNote(_) => panic!("only a leader logs"),
             Reply::FromDisk(read) => read().unwrap(),

@@ -1,8 +1,8 @@
 //! What rounds ask of the engine: parts that are settled in an open block, and singles that meet a round at the cut.
 
-use sb_eth::{Answer, At, LogFilter, Query};
-use sb_ledger::engine::{Ahead, Awaited, Cut, Landing, RoundPlace, Single};
-use sb_protocol::{LinkAt, Reason, round_number, wire};
+use sb_eth::{At, LogFilter, Query};
+use sb_ledger::engine::{Ahead, Cut, Landing, Single};
+use sb_protocol::{Reason, round_number, wire};
 
 use crate::{
     ledger::{Ledger, No, Replica, committed, void},
@@ -79,43 +79,18 @@ fn a_part_may_be_helped_only_by_a_single_that_names_its_sender_or_its_contract()
     }
 }
 
-/// The answer to a `query` that came while the round `open` was the last, once `overtaken` has been.
-fn ask_awaiting(ledger: &Ledger, query: &Query, [open, overtaken]: [LinkAt; 2]) -> Result<Answer, No> {
-    let awaited = Awaited { open: RoundPlace::of(open), overtaken: RoundPlace::of(overtaken) };
-    let Replica { engine, store, .. } = &ledger.steady;
-    Replica::read(engine.query_awaiting(store, &wire::encode(query), u64::MAX, awaited).reply)
-}
-
 #[test]
-fn a_read_of_a_busy_word_waits_only_for_the_rounds_that_were_open_or_have_been_overtaken() {
-    let (mut ledger, sales) = (Ledger::found(), [0, 1, 2, 3].map(checkout));
-    ledger.cut(&[]);
-    let [first, second, third, _] =
-        [0, 1, 2, 3].map(|at| ledger.link_numbered(round_number(1, at), &[&sales[at as usize]]));
-    let balance = Query::MoneyBalance { account: address(SELLER) };
-    let after_sales = |sales: u64| Ok(Answer::Word((OPENING_MONEY + sales * PRICE).try_into().unwrap()));
-    assert_eq!(ask_awaiting(&ledger, &balance, [first, first]), Err(No::InDoubt));
-
-    ledger.settle(first, &[committed(0, &sales[0])]);
-    assert_eq!(ask_awaiting(&ledger, &balance, [first, first]), after_sales(1));
-    ledger.settle(third, &[committed(0, &sales[2])]);
-    assert_eq!(ask_awaiting(&ledger, &balance, [first, third]), Err(No::InDoubt));
-    ledger.settle(second, &[committed(0, &sales[1])]);
-    assert_eq!(ask_awaiting(&ledger, &balance, [first, third]), after_sales(3));
-    assert_eq!(ledger.ask(balance), Err(No::InDoubt));
-}
-
-#[test]
-fn a_search_of_a_busy_contracts_logs_ends_at_the_cut_after_the_rounds_that_were_open() {
+fn a_pause_frees_only_a_read_of_the_present_state_that_no_slow_round_holds() {
     let (mut ledger, sales) = (Ledger::found(), [0, 1].map(checkout));
     ledger.cut(&[]);
-    let rounds = [0, 1].map(|at| ledger.link_numbered(round_number(1, at), &[&sales[at as usize]]));
-    let addresses = vec![sb_contracts::tickets_address(GIG)];
-    let search =
-        Query::Logs(LogFilter { from: At::Number(0), to: At::Latest, addresses, ..Default::default() });
-    assert_eq!(ask_awaiting(&ledger, &search, rounds), Err(No::InDoubt));
-    ledger.settle(rounds[0], &[committed(0, &sales[0])]);
-    assert_eq!(ask_awaiting(&ledger, &search, rounds), Err(No::NotYet));
-    ledger.cut(&[]);
-    assert!(matches!(ask_awaiting(&ledger, &search, rounds), Ok(Answer::Logs(logs)) if logs.len() == 1));
+    let [slow, _] = [0, 1].map(|at| ledger.link_numbered(round_number(1, at), &[&sales[at as usize]]));
+    let balance = |user| Query::MoneyBalance { account: address(user) };
+    let search = Query::Logs(LogFilter { from: At::Number(0), to: At::Latest, ..Default::default() });
+    let queries = [balance(0), balance(1), balance(SELLER), search];
+    assert!(queries.iter().all(|query| ledger.ask(query.clone()) == Err(No::InDoubt)));
+
+    let (Replica { engine, store, .. }, questions) = (&ledger.steady, queries.each_ref().map(wire::encode));
+    let questions = questions.each_ref().map(Vec::as_slice);
+    assert_eq!(engine.can_answer_beside(store, &questions, &[]), [true, true, true, false]);
+    assert_eq!(engine.can_answer_beside(store, &questions, &[slow]), [false, true, false, false]);
 }

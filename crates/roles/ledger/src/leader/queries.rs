@@ -7,13 +7,13 @@ use std::{collections::VecDeque, mem};
 use bytes::Bytes;
 use sb_group::{Call, FairQueue, Request, Response, Trouble};
 use sb_host::Point;
-use sb_protocol::{Address, LinkAt, NodeId, format::since};
+use sb_protocol::{Address, NodeId};
 use sb_replica::ProposalId;
 
 use super::{Context, nonces::SavedNonces, readers::patience_ms};
 use crate::{
     LedgerCommand,
-    engine::{Awaited, Queried, Reply, RoundPlace},
+    engine::{Queried, Reply},
 };
 
 /// Queries get so many microseconds of each millisecond...
@@ -38,8 +38,6 @@ struct Query {
     call: Call,
     question: Bytes,
     cost: u16,
-    /// The last round that was open when it came.
-    open: RoundPlace,
     /// Whether its first try was too short.
     is_slow: bool,
     /// The uptime at which its patience ends.
@@ -60,26 +58,24 @@ pub(super) struct Queries {
     owed_us: u64,
     counted_ms: u64,
     saved_nonces: SavedNonces,
-    /// As [`Awaited::overtaken`].
-    overtaken: RoundPlace,
 }
 
 impl Queries {
     pub(super) fn take(&mut self, cx: &mut Context, call: Call, question: Bytes, cost: u16) {
         let until_ms = cx.host.uptime_ms() + patience_ms(cx);
         self.due_ms.get_or_insert(until_ms);
-        self.start(cx, Query { call, question, cost, open: last_open_round(cx), is_slow: false, until_ms });
+        self.start(cx, Query { call, question, cost, is_slow: false, until_ms });
+    }
+
+    /// The questions that wait for open parts, each with the uptime at which its patience ends.
+    pub(super) fn in_doubt(&self) -> impl Iterator<Item = (u64, Call, &[u8])> {
+        let in_doubt = self.waiting.iter().filter(|(_, trouble)| *trouble == Trouble::InDoubt);
+        in_doubt.map(|(query, _)| (query.until_ms, query.call, &query.question[..]))
     }
 
     pub(super) fn was_cut(&mut self, cx: &mut Context) {
         self.saved_nonces = SavedNonces::default();
-        self.overtaken = self.overtaken.max(last_open_round(cx));
         self.retry(cx);
-    }
-
-    /// Learns that parts of `link` may have landed.
-    pub(super) fn settled(&mut self, link: LinkAt) {
-        self.overtaken = self.overtaken.max(RoundPlace::of(link));
     }
 
     /// Asks again those that a cut, a seal or a certificate may have freed.
@@ -132,12 +128,8 @@ impl Queries {
 
     fn ask(&mut self, cx: &mut Context, query: Query) {
         let max_work_us = if query.is_slow { u64::MAX } else { FIRST_TRY_US };
-        let (engine, awaited) = (cx.core().engine(), Awaited { open: query.open, overtaken: self.overtaken });
-        let do_overlap = cx.format() >= since::OVERLAPPING_ROUNDS;
-        let Queried { reply, work_us, has_read_time } = match do_overlap {
-            true => engine.query_awaiting(cx.store(), &query.question, max_work_us, awaited),
-            false => engine.query(cx.store(), &query.question, max_work_us),
-        };
+        let Queried { reply, work_us, has_read_time } =
+            cx.core().engine().query(cx.store(), &query.question, max_work_us);
         self.owed_us += work_us;
         // It could pass a deadline that ended during an outage. The next cut brings the time up to date, or marks it stale.
         if has_read_time && is_last_cut_old(cx) {
@@ -148,11 +140,7 @@ impl Queries {
         {
             let request = Request::Query { question: query.question.clone(), cost: query.cost };
             let found = Response::Queried { as_of: cx.core().compared_as_of(), answer: answer.clone() };
-            let question = match do_overlap {
-                true => Request::QueryAwaiting { question: query.question.clone(), awaited },
-                false => request.clone(),
-            };
-            cx.cross_check(query.call, question, &found, Some(request));
+            cx.cross_check(query.call, request.clone(), &found, Some(request));
         }
         self.act_on(cx, query, reply);
     }
@@ -211,10 +199,6 @@ impl Queries {
         let is_idle = self.queued.is_empty() && self.waiting.is_empty();
         self.due_ms = (!is_idle).then_some(now_ms + SWEEP_MS);
     }
-}
-
-fn last_open_round(cx: &Context) -> RoundPlace {
-    cx.core().links_with_open_parts().last().map(RoundPlace::of).unwrap_or_default()
 }
 
 fn is_last_cut_old(cx: &Context) -> bool {

@@ -6,10 +6,7 @@ use sb_protocol::{Name, NodeId};
 use sb_store::Store;
 
 use super::readers::{is_part_in_doubt, part_status, views_for};
-use crate::{
-    LedgerState,
-    engine::{Queried, Reply},
-};
+use crate::{LedgerState, engine::Reply};
 
 pub(super) fn reread(
     machine: &GroupMachine<LedgerState>,
@@ -18,10 +15,6 @@ pub(super) fn reread(
     question: &Request,
 ) -> Option<Response> {
     let (chain, as_of) = (&machine.core, machine.core.compared_as_of());
-    let found = |question: &Bytes, queried: Queried| match queried.reply {
-        Reply::Now(answer) | Reply::Unchecked(answer) => Some(Response::Queried { as_of, answer }),
-        _ => chain.engine().has_forgotten(question).then_some(Response::FORGOTTEN),
-    };
     match question {
         Request::Look { keys, .. } => Some(Response::Seen {
             as_of,
@@ -29,10 +22,10 @@ pub(super) fn reread(
             checksums: Bytes::new(),
         }),
         Request::Part(id) if !is_part_in_doubt(chain, id) => machine.statuses.in_memory(id).map(part_status),
-        Request::Query { question, .. } => found(question, chain.engine().query(store, question, u64::MAX)),
-        Request::QueryAwaiting { question, awaited } => {
-            found(question, chain.engine().query_awaiting(store, question, u64::MAX, *awaited))
-        }
+        Request::Query { question, .. } => match chain.engine().query(store, question, u64::MAX).reply {
+            Reply::Now(answer) | Reply::Unchecked(answer) => Some(Response::Queried { as_of, answer }),
+            _ => chain.engine().has_forgotten(question).then_some(Response::FORGOTTEN),
+        },
         Request::Judge { ids, .. } => {
             let parts: Option<Vec<_>> = ids.iter().map(|id| Some(&**chain.staged(caller, id)?)).collect();
             Some(Response::Judged(chain.engine().judge(&parts?)))

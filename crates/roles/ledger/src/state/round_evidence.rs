@@ -11,7 +11,7 @@ use super::{Evidence, LedgerState, Section};
 /// What a block lacks of one round's decision.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KeptRound {
-    pub(super) round: LinkAt,
+    round: LinkAt,
     /// Each accepted part's place in the round's offer, in the block's order.
     places: Vec<u32>,
     /// Of any instalment that was disowned, and of the last. There is none if only the link's end has settled the round.

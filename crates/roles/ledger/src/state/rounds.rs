@@ -188,15 +188,6 @@ impl LedgerState {
         }
     }
 
-    /// The place with this `number` in a `round`, until its block is finalized.
-    pub(crate) fn place_in_round(&self, round: LinkAt, number: u32) -> Option<Place> {
-        if let Some(section) = self.section(round) {
-            return section.parts.get(number as usize).map(|part| (part.bundle.id, part.decision));
-        }
-        let link = self.rounds.links.get(&round.height)?;
-        link.settled[link.kept.iter().rposition(|kept| kept.round == round)?].get(number as usize).copied()
-    }
-
     /// The rounds of the block at `height`, from the first that has open places on.
     pub(super) fn rounds_at(&self, height: u64) -> &[Section] {
         self.head.unsettled.get(&height).map_or(&[], Vec::as_slice)

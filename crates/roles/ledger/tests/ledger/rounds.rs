@@ -29,7 +29,7 @@ pub(crate) fn start() -> Net {
     start_in(Format::newest().number)
 }
 
-pub(crate) fn start_in(format: u16) -> Net {
+fn start_in(format: u16) -> Net {
     start_on(format, network())
 }
 
@@ -37,7 +37,7 @@ pub(crate) fn start_with_slots_of(slot_ms: u64) -> Net {
     start_on(Format::newest().number, Network { slot_ms, ..network() })
 }
 
-pub(crate) fn start_on(format: u16, mut network: Network) -> Net {
+fn start_on(format: u16, mut network: Network) -> Net {
     network.builders.truncate(1);
     let mut net = Net::start_in(format, network, &Rulebook::standard());
     net.set_round_ms_in(format, 40);

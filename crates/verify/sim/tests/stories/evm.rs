@@ -714,3 +714,27 @@ fn a_chain_of_saved_bundles_lands_on_an_evm_ledger() {
     story.wait_ms(5000);
     assert_eq!(story.tally(&ids), [("applied", 6)].into());
 }
+
+/// With slow disks each round is open for longer than a beat, so the shop's balance always has an open part.
+#[test]
+fn a_word_that_every_round_changes_can_be_read() {
+    let (mut story, mut auditor) =
+        (Story::start(0, network(), genesis(300, 300)), sb_sim::Auditor::default());
+    story.members(TICKETS).into_iter().for_each(|id| story.slow_disk(id, 50));
+    let (mut ids, mut reads) = (Vec::new(), Vec::new());
+    for user in 0..300 {
+        let sale = checkout(&mut story, user, CASH);
+        ids.push(auditor.post(&mut story, sale));
+        if user >= 50 && user % 5 == 0 {
+            reads.push((user, auditor.begin_read(&mut story, CASH, SHOP)));
+        }
+        story.wait_ms(10);
+    }
+    story.wait_ms(1000);
+    for (sent, read) in reads {
+        let paid = auditor.finish_read(&mut story, read).expect("it is not in doubt").value / PRICE;
+        assert!(paid.abs_diff(sent) < 60, "a read that came after {sent} sales has waited for {paid}");
+    }
+    assert_eq!(story.tally(&ids), [("applied", 300)].into());
+    assert_eq!(auditor.check(&mut story), []);
+}

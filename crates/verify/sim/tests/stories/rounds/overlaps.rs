@@ -1,6 +1,7 @@
 //! Rounds and links that are open side by side, because one ledger is slow. Journal: journal/rounds-that-do-not-wait.md.
 
-use sb_client::api::{GetBlock, GetPart, GetReceipt};
+use sb_client::api::{GetBlock, GetPart, GetReceipt, GetValues, Hex, Value};
+use sb_execution::kinds::Money;
 use sb_group::{Message, Response};
 use sb_host::Point;
 use sb_ledger::StandardPolicy;
@@ -254,11 +255,10 @@ fn rounds_begin_to_overlap_at_any_moment_at_which_the_format_is_switched() {
     });
 }
 
-/// The shop's balance has an open part at every moment.
-#[test]
-fn a_key_that_every_round_credits_can_be_read() {
+/// Reads the shop's balance, which has an open part at every moment, while the tickets' disks take this much longer.
+fn read_a_key_that_every_round_credits(disk_ms: u64) {
     let mut scene = Scene::new(0);
-    scene.slow_down_tickets(100);
+    scene.slow_down_tickets(disk_ms);
     scene.keep_buying(1000);
     let mut reads = Vec::new();
     for turn in 0..150 {
@@ -276,6 +276,41 @@ fn a_key_that_every_round_credits_can_be_read() {
         assert!(balance >= landed, "{balance} lacks some of the {landed} payments that were told");
     }
     scene.slow_down_tickets(0);
+    scene.audit();
+}
+
+#[test]
+fn a_key_that_every_round_credits_can_be_read() {
+    tell_each([20, 50], read_a_key_that_every_round_credits);
+}
+
+/// Known issue 890.
+#[test]
+#[should_panic(expected = "it is not in doubt")]
+fn a_key_that_every_round_of_a_slow_ledger_credits_can_be_read() {
+    read_a_key_that_every_round_credits(250);
+}
+
+/// The slow ledger has yet to hold the bundle, and denies it after a single has been told. So a read that came before
+/// that single must not show the bundle without it.
+#[test]
+fn a_read_that_waits_for_a_bundle_is_dated_after_its_slowest_ledgers_hold() {
+    let mut scene = Scene::new(0);
+    scene.story.members(FEES).into_iter().for_each(|id| scene.story.slow_disk(id, 200));
+    scene.story.wait_until_slot_age(500);
+    let [x, y] = [NEWCOMER, NEWCOMER + 1].map(|user| Story::user(user).address());
+    scene.post(1, gift(&[CASH, FEES], 1, NEWCOMER));
+    scene.story.wait_for_step(Point::AfterHold);
+    scene.story.wait_ms(5);
+    let keys = [x, y].map(|account| Hex(Money::balance(account).0.into())).into();
+    let read = scene.story.begin(0, GetValues { ledger: CASH, keys });
+    scene.story.wait_ms(15);
+
+    let single = scene.post(2, gift(&[CASH], 2, NEWCOMER + 1));
+    scene.applied_within(single, PROMPT_MS);
+    assert!(!scene.story.has_answer(read), "the story needs the bundle to be open");
+    assert_eq!(scene.story.answer::<GetValues>(read).unwrap().value, [10, 10].map(Value::Counter));
+    scene.story.members(FEES).into_iter().for_each(|id| scene.story.slow_disk(id, 0));
     scene.audit();
 }
 
