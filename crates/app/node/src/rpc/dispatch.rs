@@ -29,7 +29,11 @@ pub(super) async fn handle(
     subscriptions: Option<&Subscriptions>,
 ) -> Handled {
     let Message { text, mut arrival } = message;
-    let (parsed, charge) = Box::pin(admit(client, text)).await;
+    let refuses_sends = client.session.is_door_shut();
+    let (parsed, charge) = Box::pin(admit(client, text, refuses_sends)).await;
+    if refuses_sends && charge.is_some() && matches!(*parsed, Parsed::One(Entry { action: Err(_), .. })) {
+        client.note(Cause::CallRefused.because("it floods a machine that is short of processors"));
+    }
     if let Some(charge) = &charge {
         arrival = charge.lend_to(arrival);
     }
@@ -55,9 +59,9 @@ pub(super) async fn handle(
 }
 
 /// Parses a message, and takes the memory for it. If there is no room for either, all its calls are refused.
-async fn admit(client: &Client, text: Vec<u8>) -> (Box<Parsed>, Option<Charge<'_>>) {
+async fn admit(client: &Client, text: Vec<u8>, refuses_sends: bool) -> (Box<Parsed>, Option<Charge<'_>>) {
     let port = &client.session.port;
-    let parser = Parser { eth_ledger: client.eth_ledger.as_deref().copied(), ..port.parser };
+    let parser = Parser { eth_ledger: client.eth_ledger.as_deref().copied(), refuses_sends, ..port.parser };
     let cost = parser.cost(text.len());
     let refusal = match client.charge(text.len()) {
         Ok(charge) if cost <= SHORT_MESSAGE_BYTES => {

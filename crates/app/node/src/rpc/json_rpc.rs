@@ -11,6 +11,7 @@ use sb_client::{
     api::{self, MAX_REQUEST_BYTES, Request},
     eth::{self, EthCall, EthError, EthMethod, EthSubscription, FilterCall},
 };
+use sb_group::Rule;
 use sb_protocol::Name;
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -58,6 +59,8 @@ pub(super) struct Parser {
     pub(super) batch_calls: usize,
     /// The ledger that Ethereum's methods go to. With none, they are not served.
     pub(super) eth_ledger: Option<Name>,
+    /// Whether bundles are left unread, and their calls refused as overloaded.
+    pub(super) refuses_sends: bool,
 }
 
 impl Parser {
@@ -93,7 +96,7 @@ impl Entry {
         let scan = |reads_sends| {
             whole(text, |json| json.deserialize_map(Envelope { reads_sends, ..Envelope::default() }))
         };
-        let Ok(envelope) = scan(refusal.is_none()).or_else(|_| scan(false)) else {
+        let Ok(envelope) = scan(refusal.is_none() && !parser.refuses_sends).or_else(|_| scan(false)) else {
             let is_json = serde_json::from_str::<IgnoredAny>(text).is_ok();
             return Self::invalid(
                 None,
@@ -112,6 +115,9 @@ impl Entry {
             (Some(refusal), _, None) => Err(refusal.clone().into()),
             (Some(refusal), _, Some(_)) => {
                 Err(eth::error_object(refusal.clone(), method.starts_with("eth_send")))
+            }
+            (None, ..) if parser.refuses_sends && api::StrictSend::of(&method).is_some() => {
+                Err(ApiError::from(Rule::Delay.refusal()).into())
             }
             (None, Some(send), _) => Ok(Action::Call(send.into())),
             (None, None, None) => Action::parse(&method, params.unwrap_or("{}")),

@@ -55,7 +55,11 @@ impl Port {
     ) -> Self {
         Self {
             limits: config.limits,
-            parser: Parser { batch_calls: config.limits.batch_calls as usize, eth_ledger: None },
+            parser: Parser {
+                batch_calls: config.limits.batch_calls as usize,
+                eth_ledger: None,
+                refuses_sends: false,
+            },
             proxies: config.proxies(),
             pages,
             monitor,

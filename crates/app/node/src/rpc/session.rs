@@ -19,7 +19,11 @@ use super::{
     arrival::{Arrival, Message},
     errands::{Fetched, next_call_id},
     faults::{Cause, Fault},
-    overload::memory::{Claim, LEAST_CALL_BYTES, RESERVE_BYTES},
+    overload::{
+        door::{self, Door},
+        memory::{Claim, LEAST_CALL_BYTES, RESERVE_BYTES},
+        processors,
+    },
     port::Port,
     workers::Worker,
 };
@@ -87,6 +91,8 @@ struct State {
     /// Whether the gateway may remember it as a sender.
     has_sent: bool,
     is_leaving: bool,
+    /// Only a connection that a queue has refused has one.
+    door: Option<Box<Door>>,
 }
 
 /// Who does a call's waiting.
@@ -111,6 +117,7 @@ impl Session {
             is_kept_waiting: false,
             has_sent: false,
             is_leaving: false,
+            door: None,
         });
         Arc::new(Self {
             port,
@@ -217,6 +224,24 @@ impl Session {
         self.state().unwritten_bytes <= MAX_UNWRITTEN_BYTES
     }
 
+    /// Whether a send that comes now is to be refused unread.
+    pub(super) fn is_door_shut(&self) -> bool {
+        self.state().door.as_mut().is_some_and(|door| door.is_shut(self.age_ms(), processors::are_short))
+    }
+
+    fn note_answer(&self, transactions: usize, answer: &Result<Fetched, ApiError>) {
+        let (refused, mut state) = (door::refused_in(answer, transactions), self.state());
+        // A proxy's connection of HTTP has many clients, and the light ones must keep their places in the queue.
+        if refused > 0 && (!self.is_proxy || state.protocol == Protocol::WebSocket) {
+            state.door.get_or_insert_default();
+        }
+        state.door.iter_mut().for_each(|door| door.note_answer(self.age_ms(), transactions, refused));
+    }
+
+    fn age_ms(&self) -> u64 {
+        self.opened_at.elapsed().as_millis() as u64
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic stops the process")
     }
@@ -273,6 +298,11 @@ impl Client {
         patience: Patience,
     ) -> Result<Fetched, ApiError> {
         let (is_wait, is_write) = (request.is_wait(), request.is_write());
+        let transactions = door::transactions_in(&request);
+        transactions
+            .zip(self.session.state().door.as_mut())
+            .into_iter()
+            .for_each(|(read, door)| door.note_read(read));
         let (call, answer) = self.session.port.bridge.call(
             (self.origin, self.session.worker),
             self.session.clone(),
@@ -284,6 +314,7 @@ impl Client {
         // Only a node that is stopping drops a call, and it may have passed it on.
         let reply = answer.await.unwrap_or(Err(ApiError::OutcomeUnknown));
         wait.iter_mut().for_each(|wait| wait.is_with_gateway = false);
+        transactions.inspect(|&transactions| self.session.note_answer(transactions, &reply));
         if patience == Patience::Clients {
             let is_pending = |report: &Report| matches!(report.status, Status::Pending(_));
             let mut state = self.session.state();

@@ -2,7 +2,10 @@
 
 use sb_group::Holding;
 
-use crate::stage::{LEDGERS, Stage};
+use crate::{
+    ledger::Ledger,
+    stage::{LEDGERS, Stage},
+};
 
 /// A sender that has a backlog is not light, and so has no room beyond the line.
 const SHOP: Option<Holding> = Some(Holding { flow: 20_000, party: 20_000 });
@@ -45,4 +48,44 @@ fn a_backlog_on_its_way_to_a_healthy_ledger_gets_no_new_bundle_for_that_refused(
     let (hub, mut stage) = (LEDGERS[1], after_an_outage(12_000, 21_000));
     stage.ledger(hub).stage_ms = 300;
     assert_eq!(refused_beside_it(&mut stage, 4), 0);
+}
+
+/// A slow ledger is sent 4,000 bundles a second. Returns how many of the other ledgers' were refused, and the most that were pending.
+fn beside_a_slow_ledger(slow_down: fn(&mut Ledger)) -> (usize, usize) {
+    let ([slow, hub, other], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    slow_down(stage.ledger(slow));
+    let (until_ms, mut refused, mut most) = (stage.uptime_ms() + 9000, 0, 0);
+    for due_ms in (stage.uptime_ms()..until_ms).step_by(50) {
+        stage.wait_ms(due_ms.saturating_sub(stage.uptime_ms()));
+        stage.sender = SHOP;
+        stage.save_many([slow, hub], 200);
+        refused += usize::from(stage.save([hub, other]).is_err());
+        most = most.max(stage.pending());
+    }
+    (refused, most)
+}
+
+fn assert_only_its_own_are_refused(slow_down: fn(&mut Ledger)) {
+    let (refused, most) = beside_a_slow_ledger(slow_down);
+    assert!(refused == 0 && most < 24_000, "{refused} were refused, and {most} of 36,000 were pending");
+}
+
+#[test]
+fn bundles_that_await_slow_votes_get_no_others_refused() {
+    assert_only_its_own_are_refused(|it| it.commit_ms = 900);
+}
+
+#[test]
+fn bundles_whose_votes_never_come_in_time_get_no_others_refused_and_do_not_pile_up() {
+    assert_only_its_own_are_refused(|it| it.commit_ms = 5000);
+}
+
+#[test]
+fn bundles_whose_reads_never_come_in_time_get_no_others_refused_and_do_not_pile_up() {
+    assert_only_its_own_are_refused(|it| it.read_ms = 1100);
+}
+
+#[test]
+fn bundles_for_a_far_ledger_get_no_others_refused() {
+    assert_only_its_own_are_refused(|it| (it.stage_ms, it.read_ms, it.commit_ms) = (600, 300, 600));
 }

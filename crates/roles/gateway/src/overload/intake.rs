@@ -13,13 +13,12 @@ use crate::sends::SendTag;
 
 /// The leader has as much as it answers in this time, which covers the pause in which it cuts and seals.
 const WINDOW_MS: u64 = 300;
-/// It may have this much before its rate is known: about 100 ms of one core's signature checks.
-const LEAST_WINDOW: usize = 2_048;
-/// Once the leader is behind, its rate is known, and the window follows it down to this.
-const LEAST_KNOWN_WINDOW: usize = 64;
-/// Only with so few under way is an answer's time taken for the round trip. With more, a slow leader's queue would
-/// pass for distance, and widen the window that has caused it.
-const QUEUELESS: usize = 2 * LEAST_KNOWN_WINDOW;
+/// A ledger may have 100 ms of one core's signature checks before its rate is known.
+const OF_SINGLES: Floors = Floors { first: 2_048, behind: 256, queueless: 256 };
+/// Bundles can wait here until their leader has shown its rate. A flood of them would take the processors that singles need.
+const OF_BUNDLES: Floors = Floors { first: 256, behind: 64, queueless: 128 };
+/// So many waiting transactions are no sign of a surge.
+const LEAST_SURGE: usize = 2_048;
 /// What an ordinary bundle weighs for its one signature.
 const BUNDLE_WEIGHT: usize = 3;
 /// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
@@ -36,6 +35,18 @@ const WALLET_WEIGHT: u32 = 16;
 const MAX_QUEUED: usize = 1 << 18;
 /// How often the whole queue is searched for those that have waited too long.
 const SWEEP_MS: u64 = 50;
+
+/// The least sizes of a window, in ordinary transactions. Journal: journal/refusing-unread.md.
+struct Floors {
+    /// While its leader keeps up, and so shows nothing of its rate.
+    first: usize,
+    /// Once that is known. On a machine that is short of processors answers are slow however few are asked for, and a
+    /// smaller window would leave the leader's checks idle.
+    behind: usize,
+    /// Only with so few under way is an answer's time taken for the round trip. With more, a slow leader's queue would
+    /// pass for distance, and widen the window that has caused it.
+    queueless: usize,
+}
 
 /// A bundle that waits for its turn.
 pub(crate) struct Queued {
@@ -121,7 +132,7 @@ impl Intake {
 
     fn follow_surge(&mut self, now_ms: u64) {
         // After a pause the whole queue may fit in the window, and is then no nearer its answers.
-        let waiting = self.weight().saturating_sub(self.weight_of(LEAST_WINDOW));
+        let waiting = self.weight().saturating_sub(self.weight_of(LEAST_SURGE));
         if self.has_queue() {
             self.surge.get_or_insert_with(|| Surge::new(now_ms, self.led_ms));
         } else {
@@ -166,12 +177,13 @@ impl Intake {
         transactions * if self.takes_singles { 1 } else { BUNDLE_WEIGHT }
     }
 
+    fn floors(&self) -> Floors {
+        if self.takes_singles { OF_SINGLES } else { OF_BUNDLES }
+    }
+
     fn window_size(&self) -> WindowSize {
-        let least = self.weight_of(if self.is_behind || self.delay.is_overloaded() {
-            LEAST_KNOWN_WINDOW
-        } else {
-            LEAST_WINDOW
-        });
+        let Floors { first, behind, .. } = self.floors();
+        let least = self.weight_of(if self.is_behind || self.delay.is_overloaded() { behind } else { first });
         let unevenness_ms = self.usual_time.get_ms().saturating_sub(self.window.round_trip_ms());
         WindowSize { queue_ms: WINDOW_MS.min(self.delay.allowed(WINDOW_MS) + unevenness_ms), least }
     }
@@ -214,7 +226,7 @@ impl Intake {
     pub(crate) fn depart(&self, send_tags: &[SendTag]) -> Departure {
         let weight = send_tags.iter().map(|it| it.weight).sum();
         let bypassing = send_tags.iter().map(SendTag::bypassing_weight).sum();
-        let had_no_queue = self.window.unanswered() <= self.weight_of(QUEUELESS);
+        let had_no_queue = self.window.unanswered() <= self.weight_of(self.floors().queueless);
         Departure { led_ms: self.led_ms, weight, bypassing, had_no_queue }
     }
 
@@ -248,16 +260,27 @@ impl Intake {
 
     /// Takes out those that are to be turned back, each with the rule that says so. One with no rule has waited
     /// in vain for a leader, as all have if the group `is_lost`.
-    pub(crate) fn shed(&mut self, now_ms: u64, is_lost: bool) -> Vec<(Box<Queued>, Option<Rule>)> {
+    ///
+    /// A call is answered as a whole, so a bundle that waits here `delays_refusal` of others in its call. Their client would
+    /// send those again meanwhile, and get them taken late. Such a bundle waits no longer than in an overload.
+    pub(crate) fn shed(
+        &mut self,
+        now_ms: u64,
+        is_lost: bool,
+        delays_refusal: impl Fn(&SendTag) -> bool,
+    ) -> Vec<(Box<Queued>, Option<Rule>)> {
         let mut shed = Vec::new();
         if is_lost || now_ms >= self.swept_ms + SWEEP_MS {
             self.swept_ms = now_ms;
             let allowed_ms = self.delay.allowed(self.patience_ms()) + WINDOW_MS;
-            let late_before_ms = self.led_ms.saturating_sub(allowed_ms);
             let has_leader = self.heard_ms.is_some() && !is_lost;
-            let may_be_late = self.waited_ms(0) > allowed_ms;
+            let (led_ms, longest_ms, takes_singles) = (self.led_ms, self.waited_ms(0), self.takes_singles);
+            let is_late = |send_tag: &SendTag| {
+                let waited_ms = longest_ms.min(led_ms - send_tag.led_ms);
+                waited_ms > allowed_ms || !takes_singles && waited_ms > WINDOW_MS && delays_refusal(send_tag)
+            };
             let overdue = self.queue.remove_where(|it| match has_leader {
-                true => may_be_late && it.send_tag.led_ms < late_before_ms,
+                true => is_late(&it.send_tag),
                 false => is_lost || it.deadline_ms <= now_ms,
             });
             shed.extend(overdue.into_iter().map(|it| (it, has_leader.then_some(Rule::Delay))));

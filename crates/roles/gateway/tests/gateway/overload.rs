@@ -6,7 +6,7 @@ use sb_client::{
     ApiError, Item,
     api::{SendBundle, SendBundles},
 };
-use sb_group::{Holding, Request, Response};
+use sb_group::{Holding, Request, Response, Rule};
 use sb_protocol::Refusal;
 
 use crate::stage::*;
@@ -226,6 +226,45 @@ fn refusals_end_with_a_stall_though_the_leaders_answers_are_usually_far_slower_t
     let seconds = &play_unevenly(&leader, &[&[8_000][..]; 12], is_stalled, slower_ms)[0];
     let refused = Vec::from_iter(seconds.iter().map(|it| it.refused));
     assert!(refused[6] > 0 && refused[9..].iter().all(|&it| it == 0), "{refused:?}");
+}
+
+/// Its machine has become short of processors, so each answer waits for one, however little it is sent.
+#[test]
+fn a_leader_whose_answers_slow_down_in_an_overload_is_still_kept_at_work() {
+    let leader = Leader { capacity_per_s: 8_000, latency_ms: 20, pause_ms: 0 };
+    let rates = Vec::from_iter((0..7).map(|second| if second == 0 { &[500][..] } else { &[32_000] }));
+    let seconds = &play_unevenly(&leader, &rates, |_| false, |ms| if ms < 1000 { 0 } else { 300 })[0];
+    assert!(seconds[2..].iter().all(|it| it.saved >= 7_200), "{seconds:?}");
+}
+
+/// Its client would send the refused single again after 500 ms, and count its wait from the first attempt.
+#[test]
+fn a_singles_refusal_does_not_wait_for_a_bundle_of_its_call_that_is_still_queued() {
+    let mut stage = Stage::new();
+    stage.send((0..2000).map(purchase), None);
+    stage.send((2000..4000).map(purchase), None);
+    stage.pass_batch_gap();
+    stage.all_asked(BUILDER).iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
+    let [refused, saved] =
+        [(4000, Err(Rule::Delay.refusal())), (4001, Ok(PENDING))].map(|(salt, verdict)| {
+            let call = stage.send([payment(salt), purchase(salt)], None);
+            stage.pass_batch_gap();
+            let asked = stage.asked(MONEY);
+            stage.judge(&asked, &verdict);
+            call
+        });
+    stage.pass(400);
+    assert_eq!(stage.items(&refused), vec![Err(Rule::Delay.refusal().into()); 2]);
+    assert!(stage.answer(&saved).is_none(), "the other bundles keep a burst's patience");
+}
+
+/// On a machine that is short of processors, its checks would take seconds from those of singles.
+#[test]
+fn a_builder_that_has_shown_no_rate_gets_only_a_little_of_a_flood() {
+    let mut stage = Stage::new();
+    stage.send((0..2000).map(purchase), None);
+    stage.pass_batch_gap();
+    assert!((256..=512).contains(&stage.all_asked(BUILDER).iter().flat_map(Asked::bundles).count()));
 }
 
 #[test]

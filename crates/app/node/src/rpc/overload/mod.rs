@@ -2,6 +2,8 @@
 //! and work by a fair queue.
 
 pub(super) mod call_queue;
+pub(super) mod door;
 pub(super) mod memory;
 pub(super) mod places;
+pub(super) mod processors;
 pub(super) mod turns;
