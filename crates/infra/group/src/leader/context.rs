@@ -146,6 +146,7 @@ pub(crate) struct ReadDone {
     pub(crate) call: Call,
     pub(crate) result: Result<Response, StoreError>,
     pub(crate) lane: Lane,
+    pub(crate) cost: usize,
     /// The read itself, if it needs the history store.
     pub(crate) again: Option<Read>,
 }
@@ -383,17 +384,13 @@ impl<L: Leader> Context<'_, L> {
         call: Call,
         read: impl Fn() -> Result<Response, StoreError> + Send + 'static,
     ) {
+        let cost = self.resources.responder.cost_of(call);
         let job = Box::new(move || {
             let result = read();
             let again = matches!(result, Err(StoreError::Moved)).then(|| Box::new(read) as Read);
-            Box::new(ReadDone { call, result, lane: Lane::Read, again }) as _
+            Box::new(ReadDone { call, result, lane: Lane::Read, cost, again }) as _
         });
-        self.resources.reads.on(Lane::Read).add(
-            self.host,
-            call.from,
-            self.resources.responder.cost_of(call),
-            job,
-        );
+        self.resources.reads.on(Lane::Read).add(self.host, call.from, cost, job);
     }
 
     /// Runs a read `again`, with the history store in reach.
@@ -402,11 +399,11 @@ impl<L: Leader> Context<'_, L> {
         let Some(history) = machine.history_store(self.host, HistoryUse::Answer) else {
             return self.answer(call, Response::Trouble(Trouble::Unavailable));
         };
-        let lane = Lane::History;
+        let (lane, cost) = (Lane::History, self.resources.responder.cost_of(call));
         let job = Box::new(move || {
-            Box::new(ReadDone { call, result: reaching(history, again), lane, again: None }) as _
+            Box::new(ReadDone { call, result: reaching(history, again), lane, cost, again: None }) as _
         });
-        self.resources.reads.on(lane).add(self.host, call.from, self.resources.responder.cost_of(call), job);
+        self.resources.reads.on(lane).add(self.host, call.from, cost, job);
     }
 
     /// Runs `read` on a thread that may wait for the history store. Returns false if there is no such store.

@@ -12,7 +12,9 @@ pub(crate) const CALL_COST: usize = 4;
 pub(crate) const CALLER_ALLOWANCE: usize = 6 * Request::READ_WINDOW;
 /// The reads from disk that run at a time. Those that wait can still be put in a fair order.
 const MAX_RUNNING: usize = 4;
-/// The same for those that wait for the history store.
+/// More run while all cost less than one block. A read's end is seen only at the next turn, and a busy leader has few turns.
+const AMPLE_RUNNING_COST: usize = Request::LONG_READ_COST as usize;
+/// The reads that wait for the history store at a time.
 const MAX_RUNNING_OLD: usize = 32;
 
 impl Request {
@@ -70,9 +72,18 @@ pub(crate) struct DiskReads {
 
 impl Default for DiskReads {
     fn default() -> Self {
-        let queue =
-            |lane, max_running| ReadQueue { lane, max_running, waiting: FairQueue::default(), running: 0 };
-        Self { recent: queue(Lane::Read, MAX_RUNNING), old: queue(Lane::History, MAX_RUNNING_OLD) }
+        let queue = |lane, max_running, ample_cost| ReadQueue {
+            lane,
+            max_running,
+            ample_cost,
+            waiting: FairQueue::default(),
+            running: 0,
+            running_cost: 0,
+        };
+        Self {
+            recent: queue(Lane::Read, MAX_RUNNING, AMPLE_RUNNING_COST),
+            old: queue(Lane::History, MAX_RUNNING_OLD, 0),
+        }
     }
 }
 
@@ -86,29 +97,57 @@ impl DiskReads {
 pub(crate) struct ReadQueue {
     lane: Lane,
     max_running: usize,
-    waiting: FairQueue<NodeId, Job>,
+    ample_cost: usize,
+    /// Each with its cost.
+    waiting: FairQueue<NodeId, (usize, Job)>,
     running: usize,
+    running_cost: usize,
 }
 
 impl ReadQueue {
     pub(crate) fn add(&mut self, host: &mut dyn Host, caller: NodeId, cost: usize, read: Job) {
         // Reads of one cost form a flow, so that a caller's small ones do not wait behind its blocks.
-        self.waiting.push(caller, cost as u64, cost, read);
+        self.waiting.push(caller, cost as u64, cost, (cost, read));
         self.start(host);
     }
 
-    /// Notes that one has ended. It may be one that an earlier lead started.
-    pub(crate) fn end(&mut self, host: &mut dyn Host) {
+    /// Notes that one of this `cost` has ended. It may be one that an earlier lead started.
+    pub(crate) fn end(&mut self, host: &mut dyn Host, cost: usize) {
+        self.running_cost = self.running_cost.saturating_sub(cost);
         self.running = self.running.saturating_sub(1);
         self.start(host);
     }
 
     fn start(&mut self, host: &mut dyn Host) {
-        while self.running < self.max_running
-            && let Some(read) = self.waiting.pop()
+        while (self.running < self.max_running || self.running_cost < self.ample_cost)
+            && let Some((cost, read)) = self.waiting.pop()
         {
-            self.running += 1;
+            (self.running, self.running_cost) = (self.running + 1, self.running_cost + cost);
             host.spawn(self.lane, read);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sb_host::MemoryHost;
+
+    use super::*;
+
+    #[test]
+    fn a_turn_starts_many_look_ups_but_only_a_few_blocks() {
+        // How many of 1,000 start at once, and how many more once those have ended.
+        let started = |lane, cost: u16| {
+            let (mut host, mut reads, cost) = (MemoryHost::new(0), DiskReads::default(), cost.into());
+            for _ in 0..1000 {
+                reads.on(lane).add(&mut host, NodeId::gateway(0), cost, Box::new(|| Box::new(())));
+            }
+            let first = std::mem::take(&mut host.jobs).len();
+            (0..first).for_each(|_| reads.on(lane).end(&mut host, cost));
+            [first, host.jobs.len()]
+        };
+        assert_eq!(started(Lane::Read, Request::LOOK_UP_COST), [128; 2]);
+        assert_eq!(started(Lane::Read, Request::LONG_READ_COST), [MAX_RUNNING; 2]);
+        assert_eq!(started(Lane::History, Request::LOOK_UP_COST), [MAX_RUNNING_OLD; 2]);
     }
 }

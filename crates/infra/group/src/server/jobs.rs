@@ -50,14 +50,14 @@ impl<L: Leader> Server<L> {
     pub(super) fn read_done(
         &mut self,
         host: &mut dyn Host,
-        ReadDone { call, result, lane, again }: ReadDone,
+        ReadDone { call, result, lane, cost, again }: ReadDone,
     ) {
         let response = result.unwrap_or_else(|error| {
             self.replica.report(error);
             Response::Trouble(Trouble::Unavailable)
         });
         self.as_leader(host, |_, cx| {
-            cx.resources.reads.on(lane).end(cx.host);
+            cx.resources.reads.on(lane).end(cx.host, cost);
             match again {
                 Some(again) => cx.answer_from_history(call, again),
                 None => cx.answer(call, response),
