@@ -78,19 +78,6 @@ mod design {
     fn a_link_keeps_to_one_block_though_a_slot_comes_again() {
         holds(Story::vetoes().as_time_goes_back(), &["+", "x"]);
     }
-
-    #[test]
-    fn a_read_shows_a_point_of_the_chain_while_later_rounds_are_open() {
-        holds(Story::two_tips().within(1, 2).with_reader(), &["++"]);
-    }
-
-    #[test]
-    fn a_read_shows_the_early_singles_that_came_before_it() {
-        holds(
-            Story::refund_by_single().within(1, 2).with_early_singles().with_reader(),
-            &["+.", "++", "+h", "+x"],
-        );
-    }
 }
 
 mod bugs {
@@ -208,19 +195,5 @@ mod bugs {
     #[test]
     fn fail_before_open_rounds_credit() {
         breaks(Flaw::FailBeforeOpenRoundsCredit, Story::refund_by_bundle(), Promise::HonestFailure);
-    }
-
-    #[test]
-    fn read_shows_later_rounds() {
-        breaks(
-            Flaw::ReadShowsLaterRounds,
-            Story::two_tips().within(1, 2).with_reader(),
-            Promise::NoReaderSeesHalf,
-        );
-    }
-
-    #[test]
-    fn read_goes_by_ids() {
-        breaks(Flaw::ReadGoesByIds, Story::two_tips().within(1, 2).with_reader(), Promise::NoReaderSeesHalf);
     }
 }

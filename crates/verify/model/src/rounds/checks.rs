@@ -5,7 +5,6 @@ use sb_execution::Verdict;
 use super::{
     Flaw, Story,
     ledger::{Block, Fate, Ledger, Place, apply},
-    reader::READ_LEDGER,
     set::Set,
     steps::{Cause, Event, Step, World},
 };
@@ -52,16 +51,6 @@ impl World {
     fn replay(&self, story: &Story, ledger: usize) -> Result<Values, Promise> {
         let own = &self.ledgers[ledger];
         run_all(story, ledger, self.chain(own).chain(own.early_singles()))
-    }
-
-    /// An `answer` must be of a point of the chain, no earlier than where the ledger was `then`, when the read came.
-    pub(super) fn check_answer(&self, story: &Story, then: &Ledger, answer: &Values) -> Result<(), Promise> {
-        let chain = Vec::from_iter(self.chain(&self.ledgers[READ_LEDGER]));
-        let is_answer = |length: usize| {
-            let early = then.early_singles().filter(|single| !chain[..length].contains(single));
-            run_all(story, READ_LEDGER, chain[..length].iter().copied().chain(early)).as_ref() == Ok(answer)
-        };
-        ensure((self.chain(then).count()..=chain.len()).any(is_answer), Promise::NoReaderSeesHalf)
     }
 
     /// Whether the bundle's part would succeed after that of a bundle which is undecided in a round.

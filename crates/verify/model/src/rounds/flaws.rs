@@ -105,8 +105,4 @@ pub enum Flaw {
     PartIgnoresEarlySingles,
     /// A bundle fails for lack of what a bundle brings that its ledger has yet to hold.
     FailBeforeOpenRoundsCredit,
-    /// A read that has waited for the parts that were open when it came shows all that has landed since.
-    ReadShowsLaterRounds,
-    /// Such a read counts a void part because its bundle has landed in a later round.
-    ReadGoesByIds,
 }

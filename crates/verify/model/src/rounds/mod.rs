@@ -15,7 +15,6 @@ mod builder;
 mod checks;
 mod flaws;
 mod ledger;
-mod reader;
 mod search;
 mod set;
 mod steps;

@@ -6,7 +6,6 @@ use super::{
     Flaw, Mode, Story,
     builder::Builder,
     ledger::{Ledger, Vote},
-    reader::{self, READ_LEDGER, Read},
     set::Set,
     story::Bounds,
 };
@@ -16,7 +15,6 @@ use crate::{Promise, scenario::Stance};
 pub(super) struct World {
     pub(super) builder: Rc<Builder>,
     pub(super) ledgers: Vec<Rc<Ledger>>,
-    read: Read,
 }
 
 /// One entry of one log, or a change in a leader's memory. A healthy network takes the earliest that it can.
@@ -78,8 +76,6 @@ pub(super) enum Event {
     LedgerChangesLeader {
         ledger: usize,
     },
-    ReadComes,
-    ReadIsAnswered,
 }
 
 impl Event {
@@ -100,10 +96,7 @@ impl Event {
             | Self::BuilderEnds
             | Self::BuilderGivesUp { .. }
             | Self::BuilderChangesLeader => with_builder,
-            Self::BuilderOpensRound { .. }
-            | Self::BuilderForgets { .. }
-            | Self::ReadComes
-            | Self::ReadIsAnswered => false,
+            Self::BuilderOpensRound { .. } | Self::BuilderForgets { .. } => false,
         }
     }
 
@@ -154,7 +147,7 @@ struct Steps<'a> {
 impl World {
     pub(super) fn new(story: &Story) -> Self {
         let ledgers = (0..story.sites.len()).map(|site| Rc::new(Ledger::new(story, site))).collect();
-        Self { builder: Rc::default(), ledgers, read: Read::ToCome }
+        Self { builder: Rc::default(), ledgers }
     }
 
     pub(super) fn steps(&self, story: &Story, bounds: Bounds) -> Vec<Step> {
@@ -165,7 +158,6 @@ impl World {
             steps.messages_for(ledger);
             steps.answers_of(ledger);
         }
-        steps.of_reader();
         steps.found
     }
 }
@@ -191,22 +183,6 @@ impl Steps<'_> {
     fn modes(&self) -> impl Iterator<Item = (Mode, Cause)> + use<> {
         let whole = self.story.first_mode.map(|_| (Mode::Whole, Cause::Chance));
         [(Mode::Rounds, Cause::Owed)].into_iter().chain(whole)
-    }
-
-    fn of_reader(&mut self) {
-        let (story, world, own) = (self.story, self.world, &self.world.ledgers[READ_LEDGER]);
-        let with = |read| World { read, ..world.clone() };
-        match &world.read {
-            Read::ToCome if story.has_reader && own.has_base(story) => {
-                let next = Ok(with(Read::Waiting(own.clone())));
-                self.found.push(Step { event: Event::ReadComes, cause: Cause::Chance, next });
-            }
-            Read::Waiting(then) => self.found.extend(reader::answer(story, then, own).map(|answer| {
-                let next = world.check_answer(story, then, &answer).map(|()| with(Read::Answered));
-                Step { event: Event::ReadIsAnswered, cause: Cause::Owed, next }
-            })),
-            Read::ToCome | Read::Answered => {}
-        }
     }
 
     fn of_builder(&mut self) {

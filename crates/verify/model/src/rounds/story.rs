@@ -47,8 +47,6 @@ pub struct Story {
     pub(super) overlaps: bool,
     pub(super) has_early_singles: bool,
     pub(super) has_chains: bool,
-    /// Whether a client reads the first ledger.
-    pub(super) has_reader: bool,
     /// If rounds may be switched on and off, how the first blocks are made.
     pub(super) first_mode: Option<Mode>,
     /// The ledger that no other ledger's bundles may wait for.
@@ -171,11 +169,6 @@ impl Story {
         Self { has_chains: true, ..self }
     }
 
-    /// The same, while a client reads all keys of the payments ledger once.
-    pub fn with_reader(self) -> Self {
-        Self { has_reader: true, ..self }
-    }
-
     /// The same, where the first blocks are of this `mode`, and each group may change it for any later block or link.
     pub fn changing_mode_from(self, mode: Mode) -> Self {
         Self { first_mode: Some(mode), ..self }
@@ -225,7 +218,6 @@ impl Story {
             overlaps: false,
             has_early_singles: false,
             has_chains: false,
-            has_reader: false,
             first_mode: None,
             laggard: None,
             flaw: None,
