@@ -11,13 +11,16 @@ use sb_protocol::Reason;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Authority, CellView, Effect, Effects, Halt, Holds, Key, Range, References, State, kinds::Marketplace,
+    Authority, CellView, Effect, Effects, Halt, Holds, Key, MAX_CELL_BYTES, Range, References, State,
+    kinds::Marketplace,
 };
 
 /// The size of a counter that is not zero: about the memory that it takes.
 pub const COUNTER_BYTES: u64 = 48;
 /// That of a cell that is not empty, besides the length of its value.
 const CELL_BYTES: u64 = 96;
+/// The cap is far while the state surely takes no more than this share of it.
+const FAR_PERCENT: u64 = 90;
 
 /// The size of a cell with this value.
 pub fn cell_bytes(value: &[u8]) -> u64 {
@@ -72,6 +75,18 @@ impl Room {
     /// on the base, which is a state that really was.
     pub fn for_links(state: &impl SizedState) -> Self {
         Self { is_linked: true, ..Self::for_singles(state) }
+    }
+
+    /// The same for one of many rounds. While the cap is far, this looks at none of the keys that the others hold.
+    pub fn for_round(state: &impl SizedState) -> Self {
+        let most_per_key = COUNTER_BYTES + cell_bytes(&[0; MAX_CELL_BYTES]);
+        let doubt = state.holds().keys_held() as u64 * most_per_key + state.unsure_bytes();
+        let (settled, cap) = (state.settled_bytes(), cap_bytes(state));
+        let size = Range { low: settled.saturating_sub(doubt), high: settled + doubt };
+        if size.high > cap.low / 100 * FAR_PERCENT {
+            return Self::for_links(state);
+        }
+        Self { is_linked: true, size, cap: Some(cap), is_near: false }
     }
 
     /// Takes room for a part that has run on `state` with these `effects`.

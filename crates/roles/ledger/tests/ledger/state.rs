@@ -1,7 +1,12 @@
 //! What is empty is deleted, and the state stays under its cap.
 
 use sb_execution::size::COUNTER_BYTES;
-use sb_protocol::{Address, Decision::*, Failure, Reason, Status, Step, Veto, Wallet, action::SET_CAP};
+use sb_protocol::{
+    Address,
+    Decision::*,
+    Failure, Reason, Status, Step, Veto, Wallet,
+    action::{GRANT, ISSUE, SET_CAP},
+};
 
 use crate::{cast::*, net::Net};
 
@@ -86,4 +91,19 @@ fn a_part_is_vetoed_for_good_only_once_it_surely_does_not_fit() {
     assert_eq!(link.vetoes(CASH), [(1, Veto::NotNow)]);
     net.decide(&link, &[Committed, Void]);
     assert_eq!(net.link(&[&second]).vetoes(CASH), [(0, Veto::StateFull)]);
+}
+
+/// The first rounds find the cap far, and the last ones near.
+#[test]
+fn open_rounds_keep_their_room_from_each_other() {
+    const ROOM: u8 = 120;
+    let mut net = crate::rounds::start();
+    leave_room_for(&mut net, ROOM.into());
+    let held = (0..=ROOM).filter(|&number| {
+        let grant = Step { to: stranger(number), ..Step::new(TICKETS, GRANT, ISSUER.address()) };
+        let gift = Step { to: stranger(number), amount: 1, ..Step::new(CASH, ISSUE, ISSUER.address()) };
+        let gift = net.sign(&ISSUER, vec![gift, grant]);
+        net.round(number.into(), &[&gift]).vetoes(CASH).is_empty()
+    });
+    assert_eq!(held.count(), usize::from(ROOM));
 }
