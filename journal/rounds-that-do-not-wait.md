@@ -1,6 +1,6 @@
 # Rounds that do not wait
 
-This page was written before the nodes had the design, as its specification. **Its waits are estimates from a simulation**, unless they are called measured.
+This page was written as the design's specification, and [its last part](#as-built) says what building it changed. Until then **its waits are estimates from a simulation**, unless they are called measured.
 Numbered rules such as rule 4 and R2 are those of [the protocol](../docs/internals/protocol.md).
 
 ## The problem
@@ -167,50 +167,47 @@ The rules were drawn from reading the nodes' code, and the model found no fault 
 - The switch from format 11, which has no step of its own. Every run of format 11 is one that format 12 allows.
 - Early singles count as holds here, which is a little stricter than the nodes' traces. A story has one of them, and a borrower has one lender.
 
-## The plan
+## As built
 
-Four parts can be built side by side. B and C meet only in `rounds/mod.rs`. They need A's names, so A pushes its first item at once. A and D change nothing by themselves, and can land first. Overlap must not be switched on before D has landed.
-Paths are under `crates/roles/`.
+The rules above landed in `crates/roles/builder/src/leader/slot/rounds`, with these differences. Real runs are in [the figures for one machine](runs/what-overlapping-rounds-gain.md) and [those for twelve](runs/cloud-of-0.5.0.md).
 
-Until the switch a builder runs exactly as today. One flag, `Rounds::overlaps`, is true from `since::OVERLAPPING_ROUNDS` while the link is not whole. `stragglers.rs`, `Rounds::deciding` and the old deadlines serve only while it is false.
+| rule | as built | why |
+| --- | --- | --- |
+| O1 | A ledger that has yet to answer for a round's worth of weight is asked about no more. | Counting all its open parts would have let a slow peer's bundles fill a healthy hub's room. |
+| O2 | The first answer to a read waits for the others for 10 ms and twice the usual read, and not for a ledger whose last two reads were slower. A round with no answer by then lets the next begin. | "Twice what half of them took" never comes in a round that has only far ledgers. |
+| O2 | All that is read in one turn shares one entry. | See the first wrong guess. |
+| O2 | When a silent ledger's bundles go back in line, they are first simulated on their other ledgers. | A story showed that they no longer failed once their seat was gone. |
+| O5 | Instalments are due once only slow voters are awaited, once a bundle is void, or after 150 ms and two commits. | On twelve machines the last vote usually comes after the round's youth, so every round would have had thirty. |
+| O9 | An EVM ledger sits out while its last *check* is unanswered, and waits for no decision. | Parts that depend on an earlier round's would depend on each other too, which counts as contention. But a check may have time for only the first in line, and a second one passed them: 200 of the first 1,000 buyers lost their seats in a story. |
+| O9 | A bundle's lenders also include the next draft, and void bundles that have gone to the back of the line. | A lender can become void between a round's draft and its simulation. |
+| O11 | **Not built.** | It is unsound. See the last wrong guess. |
+| O12 | While a review waits to run alone, open rounds get the old, short deadline. | A ledger that never votes held up all others for 2.5 s. |
 
-### A. The builder's state: O1, O5, O7 and O8
+**Format 11 runs the same code,** with one open round and one read of each ledger at a time. The plan was to keep [the rules for stragglers](stragglers.md) for it. They are deleted, with the second read of a round.
+So until its switch, a network with one slow ledger gives that ledger a round whenever it has answered, where 0.4.0 gave it one in a slot. That was reasoned, and not measured.
 
-1. Add `since::OVERLAPPING_ROUNDS`, and these to `BuilderState`: `open_rounds()`, `unended_links()` with the oldest first, `unended_link(number)` and `is_unfinished(number)`. `unended()` stays, and is the newest. `BuilderEvent::Batched` gets the number that it has opened, if any. `Decided` gets its round's number, and the ids that have kept their turns in place of `any_kept_turn`. `Ended` gets its link's number.
-2. `builder/src/state/mod.rs`: `Head` gets `earlier: Vec<UnendedLink>` after `unended`, written only if it is not empty. `Head::decode` takes both in turn. `Head::open` is a map already.
-3. `state/rounds.rs`, `open_round`: from format 12, open rounds do not stop a new one, but an open whole link does. A round of the newest link's slot must fit that link. One of another slot opens a link, if `round_ms > 0` and fewer than three are unended, and the newest moves to `earlier`. `may_open`, for whole links, stays.
-4. `record_round_votes`, `decisions.rs::decide` and `recent` find the link by `whole_number(number)`. `end_link` ends only the oldest link, and only if `open` has no round of it.
-5. `link/rounds.rs`, `end`: first drop from `void` every id that `whole` has committed. `add` alone no longer ensures that.
-6. `certify` returns nothing for a round that is not open. It must never reach `of_lost_link`, which would void a round that was decided meanwhile.
-7. `unfinished_number` and `last_record` go by the oldest link, which `retention.rs::first_needed_record` relies on. `unfinished_on` and `leader/mod.rs::pulse` look at all.
-8. `leader/certificates.rs`: `note_pulse`, `serve`, `wait` and `from_link` use `is_unfinished`. `want` serves the waiting calls again at every end. Today it does so only once no link is unfinished, which may now be never.
+### In the simulator
 
-Test it in `builder/tests/builder/`, with each bold counter-example that is the state's, a checkpoint with three links, and a log of format 11 in which a second `Round` still changes nothing.
+These are the waits of [`slow_ledgers`](../crates/verify/sim/examples/slow_ledgers.rs), as half / p99 in ms. [Its method](stragglers.md#how-it-was-measured) is as it was, and the first column is from that page.
+*First* is the plan as it stood. *Now* also shares entries, and takes no missed offer for contention.
 
-### B. The builder's votes: O1 and O4 to O7
+| weather | the others: 0.4.0 | first | now | on a slow or an EVM ledger: 0.4.0 | first | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| `calm` | 83 / 109 | 83 / 108 | 83 / 108 | 104 / 148 | 83 / 108 | 83 / 108 |
+| `busy` | 117 / 181 | 115 / 183 | 115 / 180 | 141 / 222 | 115 / 175 | 115 / 177 |
+| `long-evm-turns` | 123 / 206 | 117 / 197 | 116 / 196 | 170 / 390 | 141 / 323 | 140 / 323 |
+| `robbed` | 135 / 253 | 123 / 312 | 121 / 201 | 159 / 352 | 140 / 367 | 137 / 279 |
+| `robbed-busiest` | 130 / 235 | 120 / 297 | 118 / 218 | 146 / 335 | 138 / 348 | 136 / 303 |
+| `stalls` | 127 / 275 | 116 / 234 | 117 / 196 | 134 / 391 | 120 / 318 | 121 / 299 |
+| `far` | 158 / 257 | 121 / 265 | 119 / 207 | 260 / 401 | 200 / 344 | 199 / 274 |
+| `slow-disks` | 159 / 275 | 122 / 350 | 120 / 205 | 246 / 440 | 178 / 435 | 173 / 321 |
+| `starved` | 149 / 979 | 145 / 710 | 124 / 213 | 1,754 / 8,064 | 655 / 6,867 | 568 / 1,391 |
 
-1. `leader/slot/rounds/mod.rs`: `Stage` loses `Logging` and `Voting`. `Rounds` gets `logging`, a queue in the order of the proposals, and `open: BTreeMap<u64, (Round, Voting)>`. `advance_rounds` calls `collect_round_votes` for each, oldest first, so offers leave in order. A round may begin when none that began on a beat is reading or logging. Without `overlaps`, `open` must be empty too, but for `deciding`.
-2. `reading.rs::round_logged` takes the number from the event. With `undecided()` it would mistake an older round for one whose entry has changed nothing. `Rounds::new` resumes all open rounds, and sends the decisions of all links. The assertion in `slot/mod.rs::advance` compares the two sets.
-3. `patience.rs`: a ledger may have many questions. Split `Asked::Round` into `Read(ticket)` and `Offer(number)`, and keep `awaited` and `late` by that and the ledger. `awaits`, `awaits_any` and `stop_waiting` take the round. With `overlaps`, only an offer that is past its deadline makes a ledger late. Add `young_ms`, and O6's deadline, by `Times::last_ms`, so that one late answer is enough to learn from. **Push this item first, since C needs it.**
-4. `voting.rs::collect_round_votes`: log votes by O4. For O5 propose `Certify` with the round's own `LinkAt`, when `decided_parts` has grown since the last. `leader/mod.rs::applied` gives a `Certified` of a round to `send_decision`, and not to `Certificates`.
-5. `round_decided` finds its round by the event, and retries the ids that have kept their turns at once, and only those. Other bundles of an old round may be in a newer one by then.
-6. `prepare_round` proposes `End` for the oldest link once it can take no more rounds, none of it is open, and nothing of its slot is reading, behind or logging. `is_ending` names that link. `next_round_ms` lets a new slot begin while fewer than three links are unended.
-7. `cap_on` takes off the ledger's weight in `behind`, `logging` and `open`. `mode.rs::follow_mode` also waits until `behind` and `logging` are empty.
+### Wrong guesses
 
-### C. The builder's reads: O2, O9 and O12
+1. **That a late read could simply become a round.** A slow cut answers a dozen reads at once. Their rounds' offers overtook each other on the simulator's links, and a ledger takes rounds only in rising order, so most were missed. Two offers that leave in one turn can still do that where messages are reordered.
+2. **That a void bundle shows contention,** as it did. One offer that came after the seal then stopped all rounds for 200 ms.
+3. **That a read could show the moment at which it came, with those open parts that land (O11).** The model found no fault, since it asks only for a point of the chain, and not for real time. An independent test on real processes found one within 15 minutes: bug 920.
+   A part is held on one ledger before it is on its slower peer, so such a read dates it to a time at which the peer still denies it.
 
-1. `draft.rs`: add `Draft::split_off_unknown`, which moves the bundles that await a read into a new draft with the same places of lanes. Lanes that are awaited move. The others that those bundles touch are cloned **before the simulation**, or a slow ledger's bundles would lose every contested key. So `LedgerCopy`, `Scratch` and `Verdicts` derive `Clone`.
-2. `reading.rs::await_round_reads`: go on by O2, and keep the rest in `Rounds::behind`, under the same ticket. At each late answer, split again, and `simulate_round` what is known if `may_be_in_time`. What a ledger has refused, and all that is behind when the slot changes, goes back by `line.retry`, and its calls are cancelled. There is no `top_up`, `left_out` or `slow_ledgers` with `overlaps`. `in_line` does not count what is behind.
-3. `losers.rs::defer_borrowers`: the `likely` lenders include the bundles of `behind` and `logging`, and the undecided ones of `open`. Add them only if `short` is not empty, as today. `round_settled` spares their borrowers too. In `sort_the_rest`, only a round that began on a beat sets `is_contended` and clears `blocked`. A vote that puts off one part in a hundred sets it too.
-4. `awaits_decisions` and `is_up` follow O9. `Asked::Decision` gets its round's number, so that its answer can end the settling. A ledger no longer holds back a read for that.
-5. A review with `has_rested` waits for all its ledgers, and runs alone, only if `Held` has a surplus bundle. No other round then begins until it is decided, and it waits itself until nothing is behind or open. So `last_tries.rs` stays as it is.
-
-### D. The ledger's leader, and the checks: O11
-
-1. `ledger/src/leader/settling.rs::take`: a decision waits only while its own round is on its way through the log, and an end while any of its link is. Pass `Voters` in place of `is_voting`. Some round may now always be.
-2. `leader/mod.rs::advance` and `slot/mod.rs::serve_rounds`: from format 12 a read of keys waits for no decision, and a check only for those that came before it. `MAX_EARLY_READS` becomes 64 under rounds, with no more keys in all than four reads may have, since reads now queue behind a slow cut.
-3. `leader/readers.rs`: from format 12, a gateway's patient `Look` that finds a key held keeps the views and `as_of` of that moment, and has them cross-checked then, as an impatient one. A new method of `Engine` gives the open parts' effects on those keys, each with its round and its number there. They must add up to the views' ranges. `retry` notes each one's fate at the entry that settles it, and answers after the last. `with_parts` is set if one has landed in the block that was open. A read that awaits singles, a listing's keys and an EVM query keep today's wait.
-4. In `crates/verify/sim`: stories for a slow voter across the slot's end, a far ledger, a failover with rounds of two links open, a change of mode and of format meanwhile, and a read of a key that every round credits. Give the bold counter-examples twins in `sabotage::Bug`.
-
-The audit and the indexer should need no change, since they read only blocks, ends and `asOf`. That is from reading them, and the seeds must show it. `scenarios/slow-ledger.toml` bounds `longest_open_ms` at 800, which O6 keeps for a ledger that freezes after quick votes.
-Then rewrite rule 4, R2, R6, R8 and "When a round begins" in the protocol's page.
+   No ledger can tell by itself whether an open part was committed before a given moment. It would take the builder's word on both sides of that moment: which parts had all their votes before, and which were still untold after, with another try if any is between. That is reasoned, and not built.
