@@ -1,6 +1,6 @@
-//! What the builder knows of one ledger's base, as far as the slot's bundles touch it.
+//! What the builder knows of one ledger's base, as far as a round's bundles touch it.
 //!
-//! The slot adds parts, sends one question to each ledger for each read, and asks how the parts that are known would run.
+//! A round adds parts, sends one question to each ledger, and asks how the parts that are known would run.
 //! Most ledgers show the values of keys, on which the builder runs the parts. The others give [`Verdicts`].
 
 use std::sync::Arc;
@@ -21,7 +21,7 @@ enum Contact {
     Idle,
     /// It has been asked about so many keys or parts.
     Asked(usize),
-    /// It takes no more parts in this slot.
+    /// It takes no parts in this round.
     Ended,
 }
 
@@ -39,8 +39,6 @@ pub(crate) struct Asking<'a> {
     pub(crate) slot: u64,
     pub(crate) close_ms: u64,
     pub(crate) unconfirmed: bool,
-    /// How many parts the link has on the ledger.
-    pub(crate) linked: u32,
     pub(crate) order: &'a CheckOrder,
 }
 
@@ -55,7 +53,7 @@ pub(crate) struct LedgerCopy {
     state: Scratch,
     contact: Contact,
     base: Option<Base>,
-    /// The values of all its answers, in the order of the keys in `state`. They have none of this round's holds.
+    /// The values of its answer, in the order of the keys in `state`. They have none of this round's holds.
     shown: Reading,
     /// The cells that parts have read which did not go as planned.
     pub(crate) cells_to_guess: Vec<(Key, Bytes)>,
@@ -88,7 +86,7 @@ impl LedgerCopy {
         }
     }
 
-    /// Adds the ledger's part of the `bundle` with this `turn`, to be asked about next time.
+    /// Adds the ledger's part of the `bundle` with this `turn`.
     pub(crate) fn add(
         &mut self,
         turn: u64,
@@ -106,37 +104,25 @@ impl LedgerCopy {
         self.state.has_parts() || self.verdicts.has_parts()
     }
 
-    /// What to ask the ledger now, unless there is nothing new, or it has yet to answer the last question.
-    pub(crate) fn ask(
-        &mut self,
-        Asking { slot, close_ms, unconfirmed, linked, order }: Asking,
-    ) -> Option<Request> {
-        let keys = self.state.unread();
-        let has_question = self.base.is_none() || !keys.is_empty() || self.verdicts.has_question();
-        (self.contact == Contact::Idle && has_question).then(|| {
-            if self.gives_verdicts {
-                let ids = self.verdicts.ask(order);
-                self.contact = Contact::Asked(ids.len());
-                Request::Check { slot, ids, linked, close_ms, unconfirmed }
-            } else {
-                self.contact = Contact::Asked(keys.len());
-                Request::Read { slot, keys: keys.to_vec(), close_ms, unconfirmed }
-            }
-        })
+    /// The question about all its parts.
+    pub(crate) fn ask(&mut self, Asking { slot, close_ms, unconfirmed, order }: Asking) -> Request {
+        if self.gives_verdicts {
+            let ids = self.verdicts.ask(order);
+            self.contact = Contact::Asked(ids.len());
+            Request::Check { slot, ids, linked: 0, close_ms, unconfirmed }
+        } else {
+            let keys = self.state.unread().to_vec();
+            self.contact = Contact::Asked(keys.len());
+            Request::Read { slot, keys, close_ms, unconfirmed }
+        }
     }
 
-    /// Takes the ledger's answer, and says whether it is of use. If not, the ledger is not asked again in this `slot`.
+    /// Takes the ledger's answer for this `slot`, and says whether it is of use.
     pub(crate) fn hear(&mut self, slot: u64, response: Response) -> bool {
-        let fits = |base: Base, count: usize| {
-            self.contact == Contact::Asked(count)
-                && base.slot == slot
-                && self.base.is_none_or(|own| own == base)
-        };
+        let fits = |base: Base, count: usize| self.contact == Contact::Asked(count) && base.slot == slot;
         let is_good = match response {
             Response::Base { base, views, checksums } if !self.gives_verdicts && fits(base, views.len()) => {
-                self.base = Some(base);
-                self.shown.views.extend_from_slice(&views);
-                self.shown.checksums = [&self.shown.checksums[..], &checksums].concat().into();
+                (self.base, self.shown) = (Some(base), Reading { views: views.clone(), checksums });
                 self.state.take_in(views)
             }
             Response::Checked { base, verdicts } if self.gives_verdicts && fits(base, verdicts.len()) => {
@@ -270,33 +256,5 @@ impl LedgerCopy {
         }
         let is_held = |bundle, keys| matches!(state.run(rules, bundle, ledger, keys), Verdict::Depends(_));
         waiting.into_iter().filter_map(|(it, keys)| (!is_held(&it.bundle, keys)).then_some(it)).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use sb_execution::{Range, View, kinds::Money};
-    use sb_protocol::{Address, BundleId, Salt, Step};
-
-    use super::*;
-
-    #[test]
-    fn a_part_of_a_second_read_is_judged_on_the_values_of_that_read() {
-        let ledger = Name::new("payments-0");
-        let mut copy = LedgerCopy::new(ledger, Arc::new(Money::Points));
-        let order = CheckOrder::default();
-        let reasons = [(1, 10), (3, 0)].map(|(payer, balance)| {
-            let steps = vec![Step::transfer(ledger, Address([payer; 20]), Address([payer + 1; 20]), 5)];
-            let bundle = Bundle { network: Name::new("test"), steps, expires_at: 1, salt: Salt::default() };
-            let bundle = Arc::new(CheckedBundle::new(BundleId::default(), bundle, Default::default()));
-            let part = copy.add(payer.into(), &bundle, None);
-            let asking = Asking { slot: 0, close_ms: 0, unconfirmed: true, linked: 0, order: &order };
-            let Some(Request::Read { keys, .. }) = copy.ask(asking) else { panic!("it has new keys") };
-            let views = vec![View::Counter(Range { low: balance, high: balance }); keys.len()];
-            let Reading { views, checksums } = Reading::new(&keys, views);
-            assert!(copy.hear(0, Response::Base { base: Base::default(), views, checksums }));
-            copy.failure_alone(&bundle.bundle, part).map(|it| it.reason)
-        });
-        assert_eq!(reasons, [None, Some(Reason::InsufficientFunds)]);
     }
 }

@@ -1,9 +1,9 @@
-//! What a ledger that runs its parts itself has said of one slot's parts.
+//! What a ledger that runs its parts itself has said of one round's parts.
 //!
-//! It tries each question's parts in line, beside all that has been linked before. So any subset of one answer's *yeses*
-//! fits. A *yes* that is linked only after a later question may no longer fit, and the ledger then vetoes it as *not now*.
+//! It tries them in line, beside all that it holds. So any subset of its *yeses* fits, unless it holds another round first.
+//! It then vetoes what no longer fits as *not now*.
 
-use std::{collections::BTreeSet, iter, mem, sync::Arc};
+use std::{iter, mem, sync::Arc};
 
 use hashbrown::HashMap;
 use sb_execution::{Effects, Reading, Verdict};
@@ -46,7 +46,7 @@ impl FailedPart {
 struct Entry {
     turn: u64,
     bundle: Arc<CheckedBundle>,
-    /// The latest, and always one that is [`believed`] or untried.
+    /// Always one that is [`believed`] or untried.
     verdict: PartVerdict,
     /// Whether it was tried in vain in an earlier slot, and whether the ledger has run it in this one.
     has_waited: bool,
@@ -61,15 +61,13 @@ struct Entry {
 pub(crate) struct Verdicts {
     ledger: Name,
     entries: Vec<Entry>,
-    /// The parts for the next question, and those of the one that is out.
-    to_ask: BTreeSet<u32>,
+    /// The parts of the question that is out, in its order.
     asked: Vec<u32>,
 }
 
 impl Verdicts {
     pub(crate) fn new(ledger: Name) -> Self {
-        let (entries, to_ask, asked) = Default::default();
-        Self { ledger, entries, to_ask, asked }
+        Self { ledger, entries: Vec::new(), asked: Vec::new() }
     }
 
     pub(crate) fn add(&mut self, turn: u64, bundle: &Arc<CheckedBundle>) -> u32 {
@@ -83,7 +81,6 @@ impl Verdicts {
             is_linked: false,
             is_disowned: false,
         });
-        self.to_ask.insert(part);
         part
     }
 
@@ -91,14 +88,10 @@ impl Verdicts {
         !self.entries.is_empty()
     }
 
-    pub(crate) fn has_question(&self) -> bool {
-        !self.to_ask.is_empty()
-    }
-
-    /// The ids of the next question, in line.
+    /// The ids of the question, in line.
     pub(crate) fn ask(&mut self, order: &CheckOrder) -> Vec<BundleId> {
         let placed = |part: u32| (order.place_of(&self.entries[part as usize]), part);
-        let mut line = Vec::from_iter(mem::take(&mut self.to_ask).into_iter().map(placed));
+        let mut line = Vec::from_iter((0..self.entries.len() as u32).map(placed));
         let mut callers = HashMap::<_, u32>::new();
         for (place, part) in line.iter_mut().filter(|(place, _)| place.tries == 0) {
             let count =
@@ -122,18 +115,13 @@ impl Verdicts {
             let entry = &mut self.entries[part as usize];
             match believed(verdict, &entry.bundle.bundle, self.ledger) {
                 // It goes on waiting, and takes neither the later checks' time nor the room of new bundles.
-                None if entry.has_waited && entry.verdict == PartVerdict::Untried => {
+                None if entry.has_waited => {
                     let (step, _) = entry.bundle.bundle.part(self.ledger).next().expect("it has a part here");
                     entry.verdict = PartVerdict::Depends { step };
-                    continue;
                 }
-                None => {
-                    self.to_ask.insert(part);
-                    continue;
-                }
-                Some(_) => {}
+                None => {}
+                Some(_) => (entry.verdict, entry.was_run) = (verdict, true),
             }
-            (entry.verdict, entry.was_run) = (verdict, true);
         }
     }
 

@@ -92,14 +92,14 @@ impl Slot {
         let unconfirmed = whole.is_none() || !cx.network.confirms_bases(round.draft.weight);
         let close_ms = whole.map_or(0, |it| it.extra_ms);
         for Lane { copy, load, .. } in round.draft.lanes.iter_mut().filter(|it| it.copy.has_parts()) {
-            let asking = Asking { slot, close_ms, unconfirmed, linked: 0, order: &self.check_order };
+            let asking = Asking { slot, close_ms, unconfirmed, order: &self.check_order };
             // A check may have time for only the first in line, and in format 11 a ledger keeps few reads waiting.
             let is_busy =
                 (copy.gives_verdicts || !rounds.overlaps(cx)) && rounds.questions.is_reading(copy.ledger);
             if is_busy || !rounds.is_up(&self.liveness, cx, ledgers, copy.ledger) {
                 copy.end();
-            } else if let Some(request) = copy.ask(asking) {
-                let call = ledgers.call(cx.host, copy.ledger, request, Asked::Round(question));
+            } else {
+                let call = ledgers.call(cx.host, copy.ledger, copy.ask(asking), Asked::Round(question));
                 rounds.questions.ask(cx, (copy.ledger, question), call, load.total());
             }
         }
