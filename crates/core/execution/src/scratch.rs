@@ -230,6 +230,23 @@ impl Scratch {
         run_with(rules, bundle, ledger, &PartState { scratch: self, part }, self.footprint.keys_in_turn(part))
     }
 
+    /// The same as if no open part relied on a cell's value.
+    pub fn run_past_readers(
+        &self,
+        rules: &dyn Rules,
+        bundle: &Bundle,
+        ledger: Name,
+        part: PartKeys,
+    ) -> Verdict {
+        let state = PastReaders(PartState { scratch: self, part });
+        run_with(rules, bundle, ledger, &state, self.footprint.keys_in_turn(part))
+    }
+
+    /// The keys of a part.
+    pub fn keys_of(&self, part: PartKeys) -> impl Iterator<Item = &Key> {
+        self.footprint.places(part.steps).iter().map(|&place| &self.footprint.keys[place as usize])
+    }
+
     pub(crate) fn failure(
         &self,
         rules: &dyn Rules,
@@ -330,5 +347,17 @@ impl State for PartState<'_> {
             View::Cell(cell) => CellView::clone(cell),
             View::Counter(_) => unreachable!("views fit their keys"),
         }
+    }
+}
+
+struct PastReaders<'a>(PartState<'a>);
+
+impl State for PastReaders<'_> {
+    fn counter(&self, key: &Key) -> Range {
+        self.0.counter(key)
+    }
+
+    fn cell(&self, key: &Key) -> CellView {
+        CellView { open_read: false, ..self.0.cell(key) }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use sb_execution::{
-    Chained, Effects, Footprint, Key, PartKeys, Plan, Plans, Reading, Rules, Scratch, Verdict,
+    Chained, Effects, Footprint, Key, PartKeys, Plan, Plans, Reading, Rules, Scratch, Verdict, View,
 };
 use sb_group::{Request, Response};
 use sb_protocol::{Base, Bundle, CheckedBundle, Failure, Name, Reason};
@@ -177,6 +177,24 @@ impl LedgerCopy {
             Part::Run(keys) => self.state.run(&*self.rules, bundle, self.ledger, keys),
             Part::Checked(part) => self.verdicts.verdict(part),
         }
+    }
+
+    /// The same as if no open part relied on a cell's value.
+    pub(crate) fn run_past_readers(&self, bundle: &Bundle, part: Part) -> Verdict {
+        match part {
+            Part::Run(keys) => self.state.run_past_readers(&*self.rules, bundle, self.ledger, keys),
+            Part::Checked(part) => self.verdicts.verdict(part),
+        }
+    }
+
+    /// Those of a part that the builder runs.
+    pub(crate) fn keys_of(&self, part: Part) -> impl Iterator<Item = &Key> {
+        let keys = if let Part::Run(keys) = part { Some(keys) } else { None };
+        keys.into_iter().flat_map(|keys| self.state.keys_of(keys))
+    }
+
+    pub(crate) fn has_open_reader(&self, key: &Key) -> bool {
+        key.is_cell() && matches!(self.state.view(key), Some(View::Cell(cell)) if cell.open_read)
     }
 
     /// Whether anything that has been held credits one of the part's keys. This is much quicker than running it.

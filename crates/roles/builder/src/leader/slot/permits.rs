@@ -2,7 +2,9 @@
 
 use sb_protocol::BundleId;
 
-use super::{Slot, World, carts::Carts, draft::Lane, liveness::Liveness, simulation::Permits};
+use super::{
+    Slot, World, carts::Carts, claims::Claims, draft::Lane, liveness::Liveness, simulation::Permits,
+};
 use crate::leader::{Context, staging::Staging};
 
 pub(super) struct Leave<'a, 'b> {
@@ -10,6 +12,7 @@ pub(super) struct Leave<'a, 'b> {
     staging: &'a Staging,
     liveness: &'a Liveness,
     carts: &'a Carts,
+    claims: &'a Claims,
     start_ms: u64,
     now_ms: u64,
 }
@@ -19,6 +22,7 @@ impl Permits for Leave<'_, '_> {
         !id.is_expired_at(self.start_ms)
             && self.staging.is_staged(id, self.now_ms)
             && !self.carts.must_yield(id)
+            && !self.claims.must_yield(id)
     }
 
     fn may_chain(&self, id: &BundleId) -> bool {
@@ -38,6 +42,6 @@ impl Slot {
         carts: &'a Carts,
     ) -> Leave<'a, 'b> {
         let (start_ms, now_ms) = (cx.start_ms(slot), cx.host.uptime_ms());
-        Leave { cx, staging, liveness: &self.liveness, carts, start_ms, now_ms }
+        Leave { cx, staging, liveness: &self.liveness, carts, claims: &self.claims, start_ms, now_ms }
     }
 }

@@ -10,6 +10,7 @@ mod overlaps;
 mod steps;
 mod stragglers;
 mod waits;
+mod writers;
 
 use sb_client::api::{GetBlock, GetHead, GetPart, GetReceipt};
 use sb_ledger::StandardPolicy;

@@ -177,6 +177,7 @@ impl Slot {
     ) -> Option<(Round, Opening)> {
         let Round { slot, draft, .. } = &mut round;
         rounds.line.carts.review(world.cx.core(), draft);
+        self.claims.review(world.cx, draft);
         let leave = self.leave(world, *slot, &rounds.line.carts);
         let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, &leave);
         chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
@@ -193,6 +194,9 @@ impl Slot {
         self.end_checks(world, draft, u64::MAX, rounds.line.next_turn());
         if simulation.rest(draft).next().is_some() && !rounds.next.bundles.is_empty() {
             rounds.redraft(world.cx);
+        }
+        if round.whole.is_none() {
+            self.claims.note(world.cx, &round.draft, &simulation);
         }
         self.sort_the_rest(world, rounds, &round, &mut simulation);
         if round.whole.is_some() {
