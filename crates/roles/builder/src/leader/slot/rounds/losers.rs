@@ -72,13 +72,26 @@ impl Losers {
 }
 
 impl Rounds {
-    /// The pending bundles that may land soon, and are in no round that is being simulated, each with its turn. A read
-    /// does not show what those bring that are linked, until their ledger holds them.
-    fn elsewhere<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (u64, &'a Arc<CheckedBundle>)> {
-        let core = cx.core();
-        let drafted = self.unlogged().flat_map(Round::drafts).chain([&self.next]).flat_map(|it| &it.bundles);
-        let open = core.open_rounds().filter(|_| !Bug::FailBeforeOpenRoundsCredit.is_planted());
-        let linked = open.flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
+    /// The bundles that may land soon or have just done so, and that a `round` does not have, each with its turn. Its reads
+    /// do not show what a linked bundle brings unless the ledger had got to holding it.
+    fn elsewhere<'a>(
+        &'a self,
+        cx: &'a Context,
+        round: &Round,
+    ) -> impl Iterator<Item = (u64, &'a Arc<CheckedBundle>)> {
+        let (core, begun_ms) = (cx.core(), round.begun_ms);
+        let decided =
+            self.decided.iter().filter(move |&&(decided_ms, _)| decided_ms >= begun_ms).map(|(_, it)| it);
+        let logged = self.open.values().map(|(it, _)| it).chain(decided).flat_map(Round::drafts);
+        let ended = logged.flat_map(|it| &it.bundles).filter(|it| core.turn(&it.id).is_none());
+        let drafted = self
+            .unlogged()
+            .flat_map(Round::drafts)
+            .chain([&self.next])
+            .flat_map(|it| &it.bundles)
+            .chain(ended);
+        let linked =
+            core.open_rounds().flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
         // A void bundle may have gone to the back of the line.
         let is_back = |it: &InLine| core.first_turn(it.turn) != it.turn;
         let in_line = linked
@@ -107,7 +120,7 @@ impl Slot {
         let mut likely = Lenders::to(&short);
         rest().filter(may_land).for_each(|(it, _)| likely.add(first_turn(it.turn), &it.bundle.bundle));
         if !short.is_empty() {
-            rounds.elsewhere(cx).for_each(|(turn, it)| likely.add(first_turn(turn), &it.bundle));
+            rounds.elsewhere(cx, round).for_each(|(turn, it)| likely.add(first_turn(turn), &it.bundle));
         }
         self.deferrals.grant(time, &short, |account| {
             likely.first_for(account).into_iter().chain(line.first_parked_lender(account)).min()

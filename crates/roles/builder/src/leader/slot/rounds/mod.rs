@@ -136,6 +136,8 @@ pub(crate) struct Rounds {
     logging: VecDeque<Round>,
     /// Those that are in the log and not yet wholly decided, by their numbers.
     open: BTreeMap<u64, (Round, Voting)>,
+    /// Those that have been decided since a read went out, which may not show them, each with that uptime.
+    decided: VecDeque<(u64, Round)>,
     mode: Mode,
     whole: Whole,
     line: Line,

@@ -129,7 +129,8 @@ impl Patience {
         }
         let own_ms =
             questions.awaited(question).filter_map(|it| self.votes.of(cx, it)).map(|it| it.last_ms).max();
-        let own_ms = own_ms.unwrap_or(0).min(cx.network.slot_ms);
+        // Its link's receipts wait too, and a ledger that is slower still cannot cut a block in a slot.
+        let own_ms = own_ms.unwrap_or(0).min(cx.network.slot_ms / FACTOR);
         least_ms + (weight() / WEIGHT_PER_MS) as u64 + FACTOR * (self.usual_vote_ms(cx) + own_ms)
     }
 

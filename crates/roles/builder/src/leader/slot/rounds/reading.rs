@@ -131,6 +131,11 @@ impl Slot {
             }
         }
         rounds.propose(world.cx, entry);
+        let oldest_ms = rounds.reading.first().map_or(u64::MAX, |it| it.round.begun_ms);
+        while let Some((_, round)) = rounds.decided.pop_front_if(|(decided_ms, _)| *decided_ms < oldest_ms) {
+            // It has the last references to the bundles that have ended.
+            world.cx.discard(round.drafts().map(|it| it.bundles.len()).sum(), round);
+        }
         wake_ms
     }
 

@@ -338,7 +338,6 @@ impl Slot {
         if round.is_review {
             self.end_last_tries(world, number, &round.draft);
         }
-        // It has the last references to the bundles that have ended.
-        world.cx.discard(round.drafts().map(|it| it.bundles.len()).sum(), round);
+        self.rounds.decided.push_back((world.cx.host.uptime_ms(), round));
     }
 }
