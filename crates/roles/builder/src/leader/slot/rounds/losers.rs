@@ -90,8 +90,8 @@ impl Rounds {
             .chain([&self.next])
             .flat_map(|it| &it.bundles)
             .chain(ended);
-        let linked =
-            core.open_rounds().flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
+        let open = core.open_rounds().filter(|_| !Bug::FailBeforeOpenRoundsCredit.is_planted());
+        let linked = open.flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
         // A void bundle may have gone to the back of the line.
         let is_back = |it: &InLine| core.first_turn(it.turn) != it.turn;
         let in_line = linked
@@ -232,7 +232,10 @@ impl Slot {
     pub(crate) fn round_settled(&mut self, world: &mut World, ledger: Name, number: u64) {
         let rounds = &mut self.rounds;
         rounds.contention.settled(number, ledger);
-        if !rounds.unlogged().any(|it| it.is_new)
+        // They may depend on a later round, which a look could miss.
+        let is_last = rounds.logging.is_empty() && rounds.numbers().all(|it| it <= number);
+        if is_last
+            && !rounds.unlogged().any(|it| it.is_new)
             && let Some(ids) = rounds.losers.blocked.remove(&ledger)
         {
             rounds.losers.judge(world, ledger, ids, Moment::Settled);
