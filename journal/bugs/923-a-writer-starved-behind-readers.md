@@ -7,7 +7,7 @@
 **Fix.** A bundle that would be linked but for open readers *claims* the cells that it writes (`slot/claims.rs`). Later bundles that touch them are not linked until it has ended. Only someone who may write a cell can claim it, since the part must succeed, and a claim lapses after a slot in which its bundle was not tried.
 A hold in the round's own simulation would not have done: the buyers of a far ledger are simulated in rounds of their own.
 
-**Test.** `an_organizer_changes_a_busy_sale_whose_buyers_pay_on_a_slow_or_far_ledger`. The writer waits for 518 ms beside the slow ledger and 1,185 beside the far one. Without claims it waits until the purchases stop.
+**Test.** `an_organizer_changes_a_busy_sale_whose_buyers_pay_on_a_slow_or_far_ledger`. The writer waits for about 0.5 s beside the slow ledger and 1.2 s beside the far one. Without claims it waits until the purchases stop.
 
 ## What is left
 

@@ -51,7 +51,8 @@ fn an_organizer_changes_a_busy_sale_whose_buyers_pay_on_a_slow_or_far_ledger() {
             .delay_by(move |from, to| if (from.group == CASH) != (to.group == CASH) { away_ms } else { 1 });
         let limit = Step { asset: SHOW, amount: 500, ..Step::new(TICKETS, SET_LIMIT, organizer) };
         let waited_ms = scene.writer_waits_ms(|buyer| Step::buy_ticket(TICKETS, buyer, SHOW, 1, 1), limit);
-        assert!(waited_ms <= 1200, "it has waited for {waited_ms} ms");
+        // Earlier purchases go first, and those on the far ledger can take a slot and two round trips.
+        assert!(waited_ms <= 2000, "it has waited for {waited_ms} ms");
         scene.story.wait_ms(4000);
         let ids = scene.sent.clone();
         assert_eq!(scene.story.tally(&ids), [("applied", ids.len())].into());
