@@ -51,6 +51,25 @@ fn a_chain_of_singles_and_bundles_lands_whenever_in_a_slot_it_is_saved() {
     });
 }
 
+/// The first bundle lands at the cut, while the others wait for a far ledger's read with values from before it.
+#[test]
+fn a_chain_lands_though_its_lender_has_come_and_gone_since_its_read() {
+    let mut scene = Scene::without_early_singles(0);
+    let top_up = scene.save_hop(1, STRANGER, Vec::new());
+    scene.story.wait_until_slot_age(800);
+    let seat = buy_seats(Story::user(7).address(), CASH, 1, 1);
+    let hops = [(0, seat), (1, fee()), (2, fee())].map(|(at, other)| {
+        let [payer, payee, sponsor] = [STRANGER + at, STRANGER + at + 1, 7].map(Story::user);
+        let steps = [other, vec![Step::transfer(CASH, payer.address(), payee.address(), 5)]].concat();
+        let mut signed = scene.story.sign(&sponsor, 60, steps);
+        signed.signatures.extend(payer.sign(signed.bundle.clone()).signatures);
+        scene.auditor.post(&mut scene.story, signed)
+    });
+    scene.story.wait_until_slot_age(995);
+    scene.story.delay_by(|from, to| if (from.group == FEES) != (to.group == FEES) { 100 } else { 1 });
+    [top_up].into_iter().chain(hops).for_each(|id| _ = scene.applied_within(id, 2500));
+}
+
 /// The ledger first tries the single for another loser, before the bundle that funds it has been saved.
 #[test]
 fn a_bundle_waits_for_a_single_that_was_foreseen_without_its_funds() {
