@@ -1,4 +1,4 @@
-# 925. A chain of payments broke behind a lender that a read had missed
+# 927. A chain of payments broke behind a lender that a read had missed
 
 **Found by** the story for bug 922, once rounds overlapped, and then by reading. Neither case was in a release.
 
