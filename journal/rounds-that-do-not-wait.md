@@ -179,8 +179,10 @@ The rules above landed in `crates/roles/builder/src/leader/slot/rounds`, with th
 | O2 | All that is read in one turn shares one entry. | See the first wrong guess. |
 | O2 | When a silent ledger's bundles go back in line, they are first simulated on their other ledgers. | A story showed that they no longer failed once their seat was gone. |
 | O5 | Instalments are due once only slow voters are awaited, once a bundle is void, or after 150 ms and two commits. | On twelve machines the last vote usually comes after the round's youth, so every round would have had thirty. |
+| O6 | Half a slot of a ledger's own last vote counts at most. | [Its link's receipts wait too](bugs/924-receipts-waited-for-a-stalled-ledger.md). |
 | O9 | An EVM ledger sits out while its last *check* is unanswered, and waits for no decision. | Parts that depend on an earlier round's would depend on each other too, which counts as contention. But a check may have time for only the first in line, and a second one passed them: 200 of the first 1,000 buyers lost their seats in a story. |
-| O9 | A bundle's lenders also include the next draft, and void bundles that have gone to the back of the line. | A lender can become void between a round's draft and its simulation. |
+| O9 | A bundle's lenders also include the next draft, and void bundles that have gone to the back of the line. | A lender can become void between a round's draft and its simulation, [or land](bugs/927-a-lender-that-a-read-had-missed.md). |
+| new | A writer [claims the cell](bugs/923-a-writer-starved-behind-readers.md) that open readers keep from it. | A busy sale's terms always have an open reader. |
 | O11 | **Not built.** | It is unsound. See the last wrong guess. |
 | O12 | While a review waits to run alone, open rounds get the old, short deadline. | A ledger that never votes held up all others for 2.5 s. |
 
@@ -208,7 +210,5 @@ These are the waits of [`slow_ledgers`](../crates/verify/sim/examples/slow_ledge
 
 1. **That a late read could simply become a round.** A slow cut answers a dozen reads at once. Their rounds' offers overtook each other on the simulator's links, and a ledger takes rounds only in rising order, so most were missed. Two offers that leave in one turn can still do that where messages are reordered.
 2. **That a void bundle shows contention,** as it did. One offer that came after the seal then stopped all rounds for 200 ms.
-3. **That a read could show the moment at which it came, with those open parts that land (O11).** The model found no fault, since it asks only for a point of the chain, and not for real time. An independent test on real processes found one within 15 minutes: bug 920.
+3. **That a read could show the moment at which it came, with those open parts that land (O11).** The model found no fault, since it asks only for a point of the chain, and not for real time. An independent test on real processes found one within 15 minutes: [bug 920](reading-busy-keys.md).
    A part is held on one ledger before it is on its slower peer, so such a read dates it to a time at which the peer still denies it.
-
-   No ledger can tell by itself whether an open part was committed before a given moment. It would take the builder's word on both sides of that moment: which parts had all their votes before, and which were still untold after, with another try if any is between. That is reasoned, and not built.
