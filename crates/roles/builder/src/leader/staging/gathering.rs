@@ -21,8 +21,8 @@ const MAX_ROUND_GAP_MS: u64 = 25;
 pub(crate) enum Need {
     /// By a link or a batch.
     Link { in_ms: u64 },
-    /// By a round. The last rounds have each taken `length_ms`.
-    Round { in_ms: u64, length_ms: u64 },
+    /// By a round. The last rounds have each taken `length_ms`, and their entries `commit_ms`.
+    Round { in_ms: u64, length_ms: u64, commit_ms: u64 },
 }
 
 impl Need {
@@ -30,9 +30,11 @@ impl Need {
     pub(super) fn due_ms(self, cx: &Context, sent_ms: u64) -> u64 {
         match self {
             Self::Link { in_ms } => last_beat_ms(cx, sent_ms, gap_ms(cx.network, in_ms)),
-            Self::Round { in_ms, .. } => {
+            Self::Round { in_ms, commit_ms, .. } => {
                 let overrun_ms = self.overrun_ms(cx);
                 let lead_ms = cx.network.round_timing(cx.round_ms()).staging_ms + overrun_ms / 2;
+                // Where a commit is slow, so is a call. One that just misses the round costs all its bundles a beat.
+                let lead_ms = lead_ms.max(commit_ms.min(cx.round_ms() * 3 / 4));
                 let from_ms = cx.host.uptime_ms() + in_ms.saturating_sub(lead_ms);
                 from_ms.max(sent_ms + (overrun_ms / 4).min(MAX_ROUND_GAP_MS))
             }

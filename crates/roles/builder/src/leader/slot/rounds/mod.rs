@@ -241,6 +241,7 @@ impl Rounds {
         Need::Round {
             in_ms: self.due_ms.max(over_ms).saturating_sub(now_ms),
             length_ms: self.length.steady_ms(),
+            commit_ms: self.patience.commit_ms(),
         }
     }
 
