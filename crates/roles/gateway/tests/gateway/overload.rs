@@ -237,6 +237,16 @@ fn a_leader_whose_answers_slow_down_in_an_overload_is_still_kept_at_work() {
     assert!(seconds[2..].iter().all(|it| it.saved >= 7_200), "{seconds:?}");
 }
 
+// Known issue 905: the window must shrink to its floor before the new round trip is believed.
+#[test]
+#[should_panic(expected = "singles are refused though there is room")]
+fn a_busy_leader_that_becomes_far_has_singles_refused_for_2_s_at_most() {
+    let leader = Leader { capacity_per_s: 20_000, latency_ms: 30, pause_ms: 0 };
+    let slower_ms = |ms| if ms < 2000 { 0 } else { 580 };
+    let seconds = &play_unevenly(&leader, &[&[12_000][..]; 7], |_| false, slower_ms)[0];
+    assert!(seconds[4..].iter().all(|it| it.refused == 0), "singles are refused though there is room");
+}
+
 /// Its client would send the refused single again after 500 ms, and count its wait from the first attempt.
 #[test]
 fn a_singles_refusal_does_not_wait_for_a_bundle_of_its_call_that_is_still_queued() {
