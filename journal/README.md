@@ -117,6 +117,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Five rules for overload](five-rules.md) | 22 mechanisms became 12, and a burst of 200,000 has no refusals. |
 | [Refuse on arrival what would wait too long](overload.md) | In an overload, bundles' p99 fell from 8 to 11 s to about 3. |
 | [Admit by the achieved rate](admit-by-the-achieved-rate.md) | With a third of the processor time taken, the worst run served 6,213 a second, against 1,337. |
+| [Keeping an overloaded machine at work](refusing-unread.md) | In a storm of retries, four cores served 19,899 a second, against 12,294. |
 | [Draft links as bundles arrive](the-slot-under-load.md) | The first on-sale had a p99 of 104 s. |
 | [Bound everything by weight](weight.md) | 3,000 heavy bundles had stopped all others for 590 s. |
 | [Throttle senders whose bundles are waste](edge.md) | Under a flood, honest waits over 2 s went from up to 4,984 to 0. |

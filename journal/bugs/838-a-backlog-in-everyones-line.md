@@ -12,6 +12,8 @@ A backlog was counted where it happened to be, and not by whom it waited for.
 | A bundle was left out of the builder's whole line only while it was parked. Each slot released the backlog into the next draft, just as admission looked whether the line stood. | A bundle that a ledger has kept waiting counts in that ledger's line alone, until it ends or waits for other bundles instead (`overload/delayed.rs`). | `a_backlog_that_its_ledger_puts_off_gets_no_bundle_for_other_ledgers_refused` |
 | After a long outage the backlog is sent to its healthy ledgers again. While it queued for the payments ledger, that counted as behind, although new bundles have lanes of their own. | Only what was new when it was queued counts against the ledger that it queues for. | `a_backlog_on_its_way_to_a_healthy_ledger_gets_no_new_bundle_for_that_refused` |
 
+With overlapping rounds, four more tests in `backlogs.rs` send a slow ledger 4,000 bundles a second. Its votes or reads are slow, or never in time, or it is far. No other ledger's bundle is refused, and its own do not pile up.
+
 ## Measured
 
 The tester's script on six cores of a busy machine, once each.

@@ -325,6 +325,9 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [With one host dead, any restart stopped the network](833-a-restart-beside-a-dead-host.md)
 - [Copies kept a thin link full](834-copies-kept-a-thin-link-full.md)
 - [Slow disks silenced every single, and a full one crashed a gateway in a loop](835-slow-or-full-gateway-disks.md)
+- [A returning ledger's backlog got other ledgers' bundles refused](838-a-backlog-in-everyones-line.md)
+- [An overload collapsed](840-an-overload-collapsed.md)
+- [A leader that becomes far has singles refused](905-a-leader-that-becomes-far.md)
 - [One outage dated back every later block](841-dated-back-for-good.md)
 - [One early nonce kept a small block crowded](843-one-early-nonce-kept-a-block-crowded.md)
 - [A restored folder was called out of date](851-a-restored-folder-was-out-of-date.md)

@@ -57,6 +57,6 @@ So [the best rate](an-overload-that-proved-itself.patch), a patch on `4842ab4f`,
 
 ## What is left
 
-- Answers that become over 75 ms slower than usual *during* an overload still shrink the window, until only 128 are under way and the round trip is measured anew.
+- Answers that become over 75 ms slower than usual *during* an overload still shrink the window, until only 128 are under way and the round trip is measured anew. [That floor is now 256](../refusing-unread.md).
 - A stall of over 700 ms still gets singles refused, though most could have made their cut.
 - With the last two fixes `hot-ledger` refused nothing, in one run. They came after the run of `nation` above. On three cores, [a storm of retries](../admit-by-the-achieved-rate.md#a-storm-of-retries) can come with or without them.
