@@ -720,10 +720,11 @@ fn a_chain_of_saved_bundles_lands_on_an_evm_ledger() {
 fn a_word_that_every_round_changes_can_be_read() {
     let (mut story, mut auditor) =
         (Story::start(0, network(), genesis(300, 300)), sb_sim::Auditor::default());
-    story.members(TICKETS).into_iter().for_each(|id| story.slow_disk(id, 50));
+    story.members(FEES).into_iter().for_each(|id| story.slow_disk(id, 50));
     let (mut ids, mut reads) = (Vec::new(), Vec::new());
     for user in 0..300 {
-        let sale = checkout(&mut story, user, CASH);
+        let steps = [CASH, FEES].map(|ledger| Step::transfer(ledger, address(user), SHOP, PRICE));
+        let sale = story.sign(&Story::user(user), 60, steps.into());
         ids.push(auditor.post(&mut story, sale));
         if user >= 50 && user % 5 == 0 {
             reads.push((user, auditor.begin_read(&mut story, CASH, SHOP)));
@@ -735,6 +736,7 @@ fn a_word_that_every_round_changes_can_be_read() {
         let paid = auditor.finish_read(&mut story, read).expect("it is not in doubt").value / PRICE;
         assert!(paid.abs_diff(sent) < 60, "a read that came after {sent} sales has waited for {paid}");
     }
+    assert!(story.times_reached(Point::PausedForRead) > 0);
     assert_eq!(story.tally(&ids), [("applied", 300)].into());
     assert_eq!(auditor.check(&mut story), []);
 }
