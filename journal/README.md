@@ -29,6 +29,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | decision | what decided it |
 | --- | --- |
 | [Rounds that do not wait](rounds-that-do-not-wait.md) | In the simulator, beside two starved ledgers the others' p99 fell from 979 ms to 213. |
+| [Where saving and commits wait](where-saving-waits.md) | On twelve machines a commit is two in a row, 23 ms, and the builder's thread is too busy for shorter waits to gain. |
 | [Decide bundles in rounds](rounds.md) | Bundles' p99 fell from 1,020 ms to about 70. |
 | [A round goes on without its stragglers](stragglers.md) | Beside two busy EVM ledgers, the other bundles' median fell from 133 ms to 108. |
 | [A round is a small link, and the end has no votes](a-ledgers-rounds.md) | Reasoned: votes, certificates and receipts keep their forms. |

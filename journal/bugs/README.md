@@ -353,3 +353,5 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A take-back that crossed an `accept` left two replicas, and all was said to be well](883-a-late-take-back-left-two-replicas.md)
 - [A backup before an owner's restored replicas start is called old](884-a-backup-before-restored-replicas-start-is-called-old.md)
 - [Repeats for a group that waits got a single refused](repeats-used-up-the-suspects-allowance.md)
+- [Singles took over 4 s when a zone was lost](839-late-singles-when-a-zone-is-lost.md)
+- [Each read of a busy key walked every open part](reads-that-each-walked-every-open-part.md)
