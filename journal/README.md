@@ -70,7 +70,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | decision | what decided it |
 | --- | --- |
 | [A doubt stops only what it bears on](a-doubt-stops-only-what-it-bears-on.md) | A pause of 3 s beside one down ledger had stopped all bundles. |
-| [Lateness is not loss](lateness-is-not-loss.md) | Restarted replicas on a thin link caught up in 3 s, where they never had. |
+| [Lateness is not loss](lateness-is-not-loss.md) | A ledger on a link with twice its need works off a pause of 8 s in 4 s, where it never had. |
 | [Use the `raft` crate](raft-library.md) | Reasoned: it does no I/O, so the simulator can run it. |
 | [Replace a leader quickly](failover.md) | A killed leader costs 21 ms, against 326. |
 | [A builder's leader keeps nothing that its successor needs](builder-failover.md) | Reasoned. |

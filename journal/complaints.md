@@ -61,7 +61,15 @@ The pongs can: they say how far the follower's log goes, and that its disk is id
 That was not enough: at one phase of five no entry reached a follower at all, for the fault's whole 30 s. So a pong also counts if the follower lacks 16 KiB at most, which would have come as quickly as the ping.
 Singles now take under 2 s at all five, and `a_leader_stays_while_all_disks_of_its_group_stall` still has no election.
 
+## A way that loses pings
+
+A far caller left a way only when that had lost a call, or had been silent for 225 ms and a round trip. A cut that comes and goes can stay under that, and then costs the first call its slot.
+It now also leaves a prompt way that has lost two pings in a row. The longest singles under repeated cuts at 80 ms, at five phases of three seeds, took 1,288 to 1,392 ms in 13 tries, and 1,846 and 2,264 ms in two.
+
+It did little for a builder at 50 ms that has only one sound way, through two relays. Its first bundle took over 3 s in 3 seeds of 20, against 4 of 20 before. The caller takes the quickest way that answers, which is another that comes and goes.
+`bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way` runs one seed, so any change of the nodes' messages can make it fail. A caller would have to remember which ways have lately failed.
+
 ## What is left
 
-A single that meets the fault before the lead has moved can still be late, as in the remaining expected failure. At 80 ms each way a search takes 700 ms, and a save and a status 400 ms each.
+A single that meets the fault before the lead has moved can still be late, as in the expected failure. At 80 ms each way a search takes 700 ms, and a save and a status 400 ms each.
 A builder's leader that alone is cut from a ledger stays, since one ledger must not be able to depose it.

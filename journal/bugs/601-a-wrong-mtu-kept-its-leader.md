@@ -24,6 +24,6 @@ On real processes, with the fault for 12 s at 500 bundles a second, 0.3.0 stalle
 
 Counting every overtaken call as lost, as 0.2.0 did, was not tried again: it deposes leaders that are merely busy.
 
-## What is left
+## What was left
 
-If every single fills a packet, all of a gateway's ways to the leader stall within 400 ms, and no complaint can reach it until one is made again. Such a single can take just over 2 s, which is part of known issue 14. `singles_are_in_time_though_each_large_call_stalls_its_connection_to_the_leader` is expected to fail.
+If every call fills a packet, all ways to the leader stall within 400 ms, and no complaint can reach it. That became [bug 836](836-no-way-was-left-for-a-complaint.md).

@@ -5,13 +5,13 @@
 **How it showed.** A site's replicas were restarted after 20 s behind a link of 40 Mbit/s, of which they need 11. They never caught up, and their peers grew by over 1 GB in 27 s.
 A ledger on a link with five times its need never recovered from a pause: no bundle landed, and its lead moved up to nine times.
 
-**Cause.** Five mechanisms took lateness for loss, and each added copies to a link that was late because it was full. See [the design](../lateness-is-not-loss.md) for those and their fixes.
+**Cause.** Many mechanisms took lateness for loss, and each added copies to a link that was late because it was full. And a backlog, or a checkpoint, was put on the link all at once, which made everything else late.
+See [the design](../lateness-is-not-loss.md) for those and their fixes.
 
-**Now.** The site catches up within 3 s, and its peers grow by 43 MB. The ledger keeps its leader. Its singles take under 1.2 s from the moment it wakes, and its new bundles under 1.3 s from 4 s later.
+**Now.** On 40 Mbit/s the site catches up within 3 s. On 15, for a traffic of 8.3 between checkpoints, a site that was down for a minute has its replicas back in 40 s and its archive in 60 s. No single takes over 0.5 s meanwhile, and the other sites' 15 processes grow by 230 MB at most, with their ordinary growth.
+A ledger on 10 Mbit/s, for a traffic of about 6 with checkpoints, works off a pause of 8 s in 4 s. It keeps its leader, and its singles take under 0.3 s from the moment it wakes. These are single runs of a development build.
 
-**Cost.** One system call for each busy connection every 20 ms. A detour can come up to 250 ms later if a link fails while it has a backlog. Followers do not help a leader whose own link to the archives is slow but works.
+**Cost.** One system call for each busy connection every 20 ms. A detour can come 250 ms and a round trip later if a link fails while it has a backlog. Followers do not help a leader whose own link to the archives is slow but works,
+and its singles then wait for the archives for 400 ms, where they waited 100. A routine fetch of a checkpoint takes about seven more round trips.
 
-**Open.** With twice its usual traffic, a ledger's link still does not recover within 12 s. An archive still gives up a checkpoint's source after 2 s without a piece. A message that nobody wants any more stays in its queue. Seeds draw no rates.
-
-**Tests.** `a_restarted_replica_is_sent_little_more_than_it_lacks`, `a_ledger_whose_line_has_five_times_its_need_recovers_from_a_pause`, and `a_connection_carries_a_long_message_while_its_peer_reads_and_not_once_that_stops_or_has_it`.
-`a_ledger_whose_line_has_twice_its_need_recovers_from_a_pause` is expected to fail.
+**Tests.** The stories in `thin_lines.rs`, and the transport's tests of a long message that is carried, one that arrives slowly, and one that is given up.

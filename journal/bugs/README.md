@@ -328,6 +328,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A returning ledger's backlog got other ledgers' bundles refused](838-a-backlog-in-everyones-line.md)
 - [An overload collapsed](840-an-overload-collapsed.md)
 - [A leader that becomes far has singles refused](905-a-leader-that-becomes-far.md)
+- [No way was left for a complaint](836-no-way-was-left-for-a-complaint.md)
 - [One outage dated back every later block](841-dated-back-for-good.md)
 - [One early nonce kept a small block crowded](843-one-early-nonce-kept-a-block-crowded.md)
 - [A restored folder was called out of date](851-a-restored-folder-was-out-of-date.md)
