@@ -22,4 +22,5 @@ Callers are unchanged. A follower reports nothing while its own connection to th
 **Cost.** One short message for each ping that a follower passes on, which it does only during a search. The message is new, so format 11 keeps the bug.
 
 **Tests.** `a_leader_whose_link_drops_large_packets_passes_the_lead_on_though_its_ledger_has_only_bundles` and `singles_are_in_time_though_each_large_call_stalls_its_connection_to_the_leader`, which were expected failures.
-`e2e/edge/wrong-mtu.test.mjs` drops real packets, with bundles, with singles and with both.
+`e2e/edge/wrong-mtu.test.mjs` drops real packets, with bundles, with singles and with both. The bug is a race, and without the fix its case of bundles failed in one run of two.
+It passed in every run while its load came in batches: it takes many small calls, probably since the pings that ask after them then become large too.
