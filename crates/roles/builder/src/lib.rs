@@ -1,15 +1,15 @@
 //! A builder group: saves bundles, ties each slot's into a link, and decides them. No I/O.
 //!
-//! A link is made of *rounds*. One is open at a time, and each goes through the steps from *read* to *decide*.
+//! A link is made of *rounds*. From format 12 several may be open, and each goes through the steps from *read* to *decide*.
 //!
 //! | step | when | what the log gets |
 //! | --- | --- | --- |
 //! | save | as bundles come. They are *staged* at once: sent ahead to their ledgers | the bundles |
-//! | read | once in each `round_ms`, if the last round is decided: the keys of the bundles that wait | |
+//! | read | once in each `round_ms`, if the last round is logged: the keys of the bundles that wait | |
 //! | simulate | when the ledgers have answered, or time is up | the round, and after a second read the bundles that surely fail |
 //! | offer | once the round is confirmed | |
 //! | decide | when the votes have come, and at the deadline for those that do not | the votes. Applying them decides every bundle that they complete or veto, and signs the ledgers' decisions |
-//! | end | when the slot has no time for another round | the word to sign the link's certificates, on which receipts rest |
+//! | end | when the slot has no time for another round, and all its rounds are decided | the word to sign the link's certificates, on which receipts rest |
 //!
 //! Without rounds, a link is one round, which begins with its slot and needs no end. Earlier releases logged such a link
 //! in *batches*, and *booked* a large one by an entry of its own, after its outcomes were told. The state still applies those.
@@ -20,7 +20,7 @@
 //! # What is persisted
 //!
 //! Ended links, in a record log, each with the decisions that its ledgers may lack; and in each checkpoint's head the pending
-//! bundles, the open link and round, the links that a ledger is late to settle, and the bundles that have ended since the last housekeeping.
+//! bundles, the open links and rounds, the links that a ledger is late to settle, and the bundles that have ended since the last housekeeping.
 
 mod ancestry;
 mod leader;
