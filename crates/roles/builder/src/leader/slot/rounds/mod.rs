@@ -70,6 +70,8 @@ const MAX_REFUSALS: u8 = 2;
 /// So is one that has missed or put off most of its parts, once those are so many. Their bundles' other parts are
 /// void, and yet take room in the other ledgers' blocks.
 const MAX_WASTED_PARTS: usize = 4096;
+/// No round begins while so many young ones lack votes. More would only take cores from those, once the machines are full.
+const MAX_YOUNG_ROUNDS: usize = 2;
 /// Ledgers that have one part in this many of the weight may be slow for that reason alone, and get the time that they need.
 const BUSY_PART: usize = 4;
 
@@ -449,6 +451,7 @@ impl Slot {
         let is_due = next_ms.is_some()
             && now_ms >= rounds.due_ms
             && rounds.is_between(world.cx)
+            && rounds.young_rounds(world.cx) < MAX_YOUNG_ROUNDS
             && !(takes_turns && rounds.contention.is_settling(world.cx))
             && (rounds.is_idle() || !self.next_runs_alone(rounds));
         if is_due && rounds.next.bundles.is_empty() {

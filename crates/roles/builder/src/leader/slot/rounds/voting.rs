@@ -149,6 +149,16 @@ impl Rounds {
         self.decisions.add(cx, ledgers, call);
     }
 
+    /// How many open rounds await the vote of a ledger that is neither slow nor late with it.
+    pub(super) fn young_rounds(&self, cx: &Context) -> usize {
+        let is_young = |(round, voting): &&(Round, Voting)| {
+            let mut awaited = self.questions.awaited(Question::Offer(voting.number));
+            (matches!(voting.wait, Wait::NotBegun { .. }) || awaited.any(|it| !voting.slow.contains(&it)))
+                && cx.host.uptime_ms() < round.proposed_ms + self.patience.young_ms(cx)
+        };
+        self.open.values().filter(is_young).count()
+    }
+
     /// Whether the next draft has a bundle that the awaited ledgers have no part in.
     fn has_others_waiting(&self, question: Question) -> bool {
         let is_awaited =
