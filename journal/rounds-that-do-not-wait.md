@@ -175,6 +175,7 @@ The rules above landed in `crates/roles/builder/src/leader/slot/rounds`, with th
 | rule | as built | why |
 | --- | --- | --- |
 | O1 | A ledger that has yet to answer for a round's worth of weight is asked about no more. | Counting all its open parts would have let a slow peer's bundles fill a healthy hub's room. |
+| O1 | No round begins while two young ones lack votes. | See the fourth wrong guess. |
 | O2 | The first answer to a read waits for the others for 10 ms and twice the usual read, and not for a ledger whose last two reads were slower. A round with no answer by then lets the next begin. | "Twice what half of them took" never comes in a round that has only far ledgers. |
 | O2 | All that is read in one turn shares one entry. | See the first wrong guess. |
 | O2 | When a silent ledger's bundles go back in line, they are first simulated on their other ledgers. | A story showed that they no longer failed once their seat was gone. |
@@ -212,3 +213,15 @@ These are the waits of [`slow_ledgers`](../crates/verify/sim/examples/slow_ledge
 2. **That a void bundle shows contention,** as it did. One offer that came after the seal then stopped all rounds for 200 ms.
 3. **That a read could show the moment at which it came, with those open parts that land (O11).** The model found no fault, since it asks only for a point of the chain, and not for real time. An independent test on real processes found one within 15 minutes: [bug 920](reading-busy-keys.md).
    A part is held on one ledger before it is on its slower peer, so such a read dates it to a time at which the peer still denies it.
+4. **That more rounds cost little.** With 32 cores full, `capacity` at 119,000 tx/s went from 12 rounds a second to 28, and every step got slower. These paces were tried in runs of 10 s, in this order. The build before had 200 / 353 on another such machine.
+
+   | pace | bundles' half / p99, ms | singles refused |
+   | --- | --- | --- |
+   | none | 1,003 / 2,141 and 513 / 1,016 | 4,203 and 11,728 |
+   | one young round | 206 / 369 and 204 / 393 | 0 |
+   | **two young rounds** | 226 / 431 | 0 |
+   | rounds begin four median reads apart | 281 / 576 | 0 |
+   | eight | 240 / 516 | 0 |
+   | reads gather three times as long | 345 / 821 | 33,995 |
+
+   One young round is format 11 again wherever no ledger is slow. Two were chosen so that machines which mostly wait can still overlap. That choice was reasoned, and costs a full machine about an eighth.

@@ -55,6 +55,21 @@ fn all_that_has_waited_for_a_slow_cut_goes_on_as_one_round() {
 }
 
 #[test]
+fn about_two_rounds_begin_in_the_time_that_all_ledgers_take_to_vote() {
+    let ([a, b, _], mut stage) = (LEDGERS, Stage::start_with_rounds());
+    LEDGERS.into_iter().for_each(|it| stage.ledger(it).commit_ms = 200);
+    let mut offers_after = |duration_ms: u64| {
+        for _ in 0..duration_ms / 20 {
+            save_together(&mut stage, [([a, b], 1)]);
+            stage.wait_ms(20);
+        }
+        count(&mut stage, a, |it| matches!(it, Request::Round { .. }))
+    };
+    let (before, after) = (offers_after(1000), offers_after(2000));
+    assert!((16..=25).contains(&(after - before)), "it had {} in 50 beats", after - before);
+}
+
+#[test]
 fn a_rare_bundle_of_a_ledger_that_always_reads_slowly_lands_beside_a_steady_load() {
     for (read_ms, most_ms) in [(25, 160), (100, 520), (250, 1400)] {
         let ([slow, b, c], mut stage) = (LEDGERS, Stage::start_with_rounds());

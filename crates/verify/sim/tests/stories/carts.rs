@@ -1,6 +1,6 @@
 //! Seats that are kept for one buyer until a time.
 
-use sb_protocol::{Status, Step, action::RESERVE_SEATS};
+use sb_protocol::{Name, SignedBundle, Status, Step, action::RESERVE_SEATS};
 use sb_sim::Story;
 
 use crate::{CASH, FEES, GIG, THREE_LEDGERS, TICKETS, genesis};
@@ -57,6 +57,54 @@ fn a_purchase_that_was_saved_before_its_carts_end_keeps_the_seat_while_its_money
     for round_ms in [0, 40] {
         assert_eq!(race_for_a_lapsed_cart(round_ms, 1, Rival::Buyer), [true, false]);
     }
+}
+
+/// A story in which the first seat was reserved for a user without money, and that has lapsed.
+fn after_a_lapsed_cart() -> Story {
+    let (organizer, mut genesis) = (Story::user(0), genesis(3, 100));
+    genesis.events[0].organizer = organizer.address();
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis);
+    let step = Step::new(TICKETS, RESERVE_SEATS, organizer.address());
+    let step = Step { to: Story::user(PENNILESS).address(), asset: GIG, seat: 1, amount: 1, ..step };
+    let cart = story.sign(&organizer, 3, vec![step]);
+    let cart = story.send(&cart).unwrap();
+    story.wait_ms(6000);
+    assert_eq!(story.tally(&[cart]), [("applied", 1)].into());
+    story
+}
+
+const PENNILESS: u64 = 100;
+
+/// A purchase of the first seat with `money`, and `more` steps.
+fn first_seat(story: &mut Story, user: u64, money: Name, more: Option<Step>) -> SignedBundle {
+    let buyer = Story::user(user);
+    let seat = Step { seat: 1, ..Step::buy_ticket(TICKETS, buyer.address(), GIG, 1, 1) };
+    let pay = Step::transfer(money, buyer.address(), Story::user(0).address(), 1);
+    story.sign(&buyer, 60, [pay, seat].into_iter().chain(more).collect())
+}
+
+#[test]
+fn the_buyer_of_a_lapsed_cart_waits_for_no_lender_that_waits_for_it() {
+    let mut story = after_a_lapsed_cart();
+    let gift = Step::transfer(CASH, Story::user(1).address(), Story::user(PENNILESS).address(), 1);
+    let both = [first_seat(&mut story, PENNILESS, CASH, None), first_seat(&mut story, 1, CASH, Some(gift))];
+    let ids = story.send_all(&both);
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&ids), [("applied", 1), ("insufficient_funds", 1)].into());
+}
+
+/// Known issue 931.
+#[test]
+#[should_panic(expected = "the fan waits")]
+fn a_purchase_from_after_its_carts_end_keeps_the_seat_from_nobody() {
+    let mut story = after_a_lapsed_cart();
+    story.members(CASH).into_iter().for_each(|id| story.freeze(id, true));
+    let [_, fan] = [(PENNILESS, CASH), (2, FEES)].map(|(user, money)| {
+        let purchase = first_seat(&mut story, user, money, None);
+        story.send(&purchase).unwrap()
+    });
+    story.wait_ms(3000);
+    assert_eq!(story.tally(&[fan]), [("applied", 1)].into(), "the fan waits");
 }
 
 #[test]

@@ -22,7 +22,8 @@ type Place = (Name, Name, u64);
 pub(super) struct Carts {
     /// The purchases of numbered seats, each by its buyer and first turn. Some are no longer pending.
     purchases: BTreeMap<(Place, Address, u64), BundleId>,
-    /// The bundles of the last draft that must let such a purchase go first.
+    /// The bundles that had to let such a purchase go first when they were last drafted. They count as no lenders, or the
+    /// purchase could wait for them in turn.
     yielding: HashSet<BundleId>,
 }
 
@@ -40,15 +41,18 @@ impl Carts {
 
     pub(super) fn forget_ended(&mut self, queue: &BuilderState) {
         self.purchases.retain(|_, id| queue.turn(id).is_some());
+        self.yielding.retain(|id| queue.turn(id).is_some());
     }
 
     /// Works out which bundles of a `draft` that has been read must not be linked yet.
     pub(super) fn review(&mut self, queue: &BuilderState, Draft { bundles, lanes, .. }: &Draft) {
-        self.yielding.clear();
         if self.purchases.is_empty() {
-            return;
+            return self.yielding.clear();
         }
         for Drafted { turn, id, bundle, .. } in bundles {
+            if !self.yielding.is_empty() {
+                self.yielding.remove(id);
+            }
             for (step, taker) in taken_by(&bundle.bundle) {
                 let Some(lane) = lanes.iter().find(|it| it.copy.ledger == step.ledger) else { continue };
                 let is_awaited = |place: Place| {

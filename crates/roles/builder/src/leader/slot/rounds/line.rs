@@ -161,7 +161,9 @@ impl Line {
         self.parked.insert(bundle.id, (until, turn, first_turn));
         self.queues.entry(until).or_default().insert(turn, bundle.clone());
         self.resting_weight += self.resting_weight_of(until, bundle);
-        self.awaited.extend(credited(&bundle.bundle).map(|account| (account, first_turn)));
+        if !self.carts.must_yield(&bundle.id) {
+            self.awaited.extend(credited(&bundle.bundle).map(|account| (account, first_turn)));
+        }
     }
 
     fn resting_weight_of(&self, until: Until, bundle: &CheckedBundle) -> usize {

@@ -112,7 +112,7 @@ impl Slot {
         let rest = || simulation.rest(draft).take_while(|_| !short.is_empty());
         // With a whole round the next is a slot away, so the rivals for a seat must not keep each other from hearing.
         let may_land = |(it, stop): &(&Drafted, Stop)| match stop {
-            Stop::Unready => true,
+            Stop::Unready => !line.carts.must_yield(&it.id),
             _ if round.whole.is_some() && !it.is_known(&draft.lanes) => true,
             Stop::Depends(..) => round.whole.is_none(),
             Stop::Fails(lane) => losers.has_had_its_cut(&it.id, lane) == Some(false),
@@ -120,7 +120,10 @@ impl Slot {
         let mut likely = Lenders::to(&short);
         rest().filter(may_land).for_each(|(it, _)| likely.add(first_turn(it.turn), &it.bundle.bundle));
         if !short.is_empty() {
-            rounds.elsewhere(cx, round).for_each(|(turn, it)| likely.add(first_turn(turn), &it.bundle));
+            rounds
+                .elsewhere(cx, round)
+                .filter(|(_, it)| !line.carts.must_yield(&it.id))
+                .for_each(|(turn, it)| likely.add(first_turn(turn), &it.bundle));
         }
         self.deferrals.grant(time, &short, |account| {
             likely.first_for(account).into_iter().chain(line.first_parked_lender(account)).min()
