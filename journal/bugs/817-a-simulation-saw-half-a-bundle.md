@@ -20,10 +20,10 @@ A part could succeed in both answers and fail between them. More looks make that
 **Fix, from format 12.** After a first look that succeeds, each built-in ledger's leader watches the part's keys. Once all watch, the EVM ledgers are asked again. Then the watches end, and give the widest range that each key has had.
 The part must succeed on those, as it would beside open parts. So the bundle succeeds at the moment of the EVM ledger's answer, or at any while all watched. Otherwise the simulation begins again, and is in doubt after three tries.
 
-- A leader looks at the watched keys once in each turn, so execution pays nothing for it. It watches 512 keys at most, for about a second.
+- A leader looks at the watched keys once in each turn, so execution pays nothing for it. It watches [a bounded number](932-a-crowd-of-simulations-was-in-doubt.md), for about a second at most.
 - The watch begins only after a success, since one that nobody ends would take room until it expired.
 
-**Cost.** A success on several built-in ledgers takes three round trips in place of two, and four with an EVM ledger. A flood of successful simulations can use up a leader's room, and others are then in doubt.
+**Cost.** A success on several built-in ledgers takes three round trips in place of two, and four with an EVM ledger. A flood of successful simulations can use up a leader's room, and its excess is then told that the ledger is unavailable.
 
 **Tests.** `a_simulation_does_not_spend_money_twice_that_moves_there_and_back`, `a_simulation_succeeds_while_its_balances_keep_changing_above_its_need`.
 

@@ -356,3 +356,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Repeats for a group that waits got a single refused](repeats-used-up-the-suspects-allowance.md)
 - [Singles took over 4 s when a zone was lost](839-late-singles-when-a-zone-is-lost.md)
 - [Each read of a busy key walked every open part](reads-that-each-walked-every-open-part.md)
+- [A crowd of simulations was in doubt](932-a-crowd-of-simulations-was-in-doubt.md)

@@ -215,7 +215,7 @@ pub enum Request {
     /// Gateway to a ledger, from format 11: the decisions that it has settled on the rounds of `group` in the block at `height`.
     SettledRounds { height: u64, group: Name },
     /// From format 12, gateway to a ledger: note every value that these `keys` have from now on, for a short while.
-    /// A leader that watches too much already says [`Trouble::InDoubt`].
+    /// A leader that watches too much already says [`Trouble::Unavailable`].
     Watch { token: u64, keys: Vec<Key> },
     /// Ends the `Watch` with this token. It is answered as a `Look` whose views allow for all those values, or with
     /// [`Trouble::InDoubt`] if the leader has not watched throughout.

@@ -115,7 +115,7 @@ impl Simulator {
         let sequel = move |heard: Vec<Heard>| {
             // One that has not said so may begin to watch too late.
             if !heard.iter().all(|it| matches!(it, Ok(Response::Done))) {
-                return self.try_again();
+                return Ok(self.abandon_watches(&heard));
             }
             let unwatched =
                 self.parts().filter(|it| self.token.is_none() || matches!(it.runner, Runner::Ledger));
@@ -123,6 +123,13 @@ impl Simulator {
             Ok(self.look(questions, Self::end_watches))
         };
         Ok(Plan::Ask(questions, Box::new(sequel)))
+    }
+
+    /// Ends those that have begun, so that they take nobody's room.
+    fn abandon_watches(self, heard: &[Heard]) -> Plan {
+        let begun = self.watched().zip(heard).filter(|(_, it)| matches!(it, Ok(Response::Done)));
+        let questions = begun.map(|((part, token), _)| (part.ledger, Request::Watched(token))).collect();
+        Plan::Ask(questions, Box::new(|_| self.give_up(ApiError::Unavailable)))
     }
 
     fn end_watches(self) -> Result<Plan, ApiError> {
@@ -144,12 +151,13 @@ impl Simulator {
             self.looks.clear();
             return Ok(self.begin());
         }
+        self.give_up(ApiError::InDoubt)
+    }
+
+    fn give_up(mut self, error: ApiError) -> Result<Plan, ApiError> {
         // A long answer has not been judged, and may be a sure failure.
         Plan::compute(self.bytes(), move || {
-            Some(self.judge()?)
-                .filter(|it| it.failure.is_some())
-                .map(Reply::Simulate)
-                .ok_or(ApiError::InDoubt)
+            Some(self.judge()?).filter(|it| it.failure.is_some()).map(Reply::Simulate).ok_or(error)
         })
     }
 

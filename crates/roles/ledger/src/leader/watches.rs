@@ -11,8 +11,8 @@ use sb_protocol::NodeId;
 
 use super::{Context, readers::views_for};
 
-/// Each costs a look-up in every turn. A watch with more keys than this is taken only alone.
-const MAX_WATCHED_KEYS: usize = 512;
+/// Each costs a look-up in every turn. A gateway's own keys count twice, so that it leaves room for the others.
+const MAX_WATCHED_KEYS: usize = 8192;
 /// A watch ends by itself after this long and eight one-way delays, in which its gateway may ask other ledgers.
 const LIFE_MS: u64 = 1000;
 
@@ -28,14 +28,18 @@ pub(super) struct Watches(BTreeMap<(NodeId, u64), Watch>);
 
 impl Watches {
     pub(super) fn begin(&mut self, cx: &mut Context, call: Call, token: u64, keys: Vec<Key>) {
-        let watched: usize = self.0.values().map(|it| it.keys.len().max(1)).sum();
-        if watched > 0 && watched + keys.len() > MAX_WATCHED_KEYS {
-            return cx.answer(call, Response::Trouble(Trouble::InDoubt));
+        // A copy of the request that comes late must not begin it anew.
+        if self.0.contains_key(&(call.from, token)) {
+            return cx.answer(call, Response::Done);
+        }
+        let weight = |gateway| if gateway == call.from { 2 } else { 1 };
+        let taken: usize = self.0.iter().map(|(id, it)| weight(id.0) * it.keys.len().max(1)).sum();
+        if taken + keys.len() > MAX_WATCHED_KEYS {
+            return cx.answer(call, Response::Trouble(Trouble::Unavailable));
         }
         let until_ms = cx.host.uptime_ms() + LIFE_MS + 8 * cx.network.delay_ms;
         let views = views_for(cx.core(), true, &keys);
-        // A copy of the request that comes late must not begin it anew.
-        self.0.entry((call.from, token)).or_insert(Watch { keys, views, until_ms });
+        self.0.insert((call.from, token), Watch { keys, views, until_ms });
         cx.answer(call, Response::Done);
     }
 

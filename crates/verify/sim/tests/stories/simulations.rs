@@ -1,6 +1,6 @@
 //! A simulation reads each of its ledgers at a moment of its own.
 
-use sb_client::api::Simulate;
+use sb_client::{ApiError, api::Simulate};
 use sb_protocol::{Name, NodeId, Status, Step, Wallet};
 use sb_sim::Story;
 
@@ -71,6 +71,34 @@ fn a_simulation_succeeds_while_its_balances_keep_changing_above_its_need() {
     }
     let simulation = story.answer::<Simulate>(call).unwrap();
     assert_eq!((simulation.failure, simulation.as_of.len()), (None, 2));
+}
+
+#[test]
+fn a_crowd_of_simulations_puts_none_in_doubt_and_leaves_no_watches() {
+    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(8, 100));
+    let ann = Story::user(1);
+    story.wait_ms(2000);
+    let mut pay = |payees: &[(Name, u8)]| {
+        let payees = payees.iter().flat_map(|&(ledger, count)| (0..count).map(move |it| (ledger, it)));
+        let step = |(ledger, it): (Name, u8)| {
+            Step::transfer(ledger, ann.address(), Story::user((it + 2).into()).address(), 1)
+        };
+        story.sign(&ann, 60, payees.map(step).collect()).bundle
+    };
+    let (wide_on_cash, wide_on_fees) = (pay(&[(CASH, 10), (FEES, 6)]), pay(&[(CASH, 1), (FEES, 15)]));
+    let errors = |story: &mut Story, bundle: &sb_protocol::Bundle, count| {
+        let calls = Vec::from_iter((0..count).map(|_| story.begin(1, Simulate { bundle: bundle.clone() })));
+        let answers = calls.into_iter().map(|call| story.answer::<Simulate>(call));
+        Vec::from_iter(answers.filter_map(|it| it.map(|it| assert_eq!(it.failure, None)).err()))
+    };
+    story.delay_by(|from, to| if from == NodeId::gateway(1) && to.group == FEES { 20 } else { 0 });
+    assert_eq!(errors(&mut story, &wide_on_cash, 200), []);
+
+    // Only one of the two ledgers runs out of room.
+    let refusals = errors(&mut story, &wide_on_cash, 500);
+    assert!(!refusals.is_empty(), "the story needs a ledger that is full");
+    assert!(refusals.iter().all(|it| *it == ApiError::Unavailable), "{refusals:?}");
+    assert_eq!(errors(&mut story, &wide_on_fees, 220), [], "watches were left on the other");
 }
 
 /// Known issue 817. An EVM ledger watches nothing. Bundles move Ann's money there and back.
