@@ -11,3 +11,5 @@
 **What remains.** The keys are old until a ledger has answered: a round trip after the first pulse, or for as long as the gateway hears no ledger. The returned host's replicas still lack their secrets, which is known issue 842a.
 
 **Tests.** `a_gateway_that_was_down_during_a_change_of_keys_learns_the_new_key`, and `a_gateway_that_was_down_while_a_key_changed_gives_out_the_new_one` on real processes.
+
+Seed 16 then showed a lying ledger stop a gateway with a file that cannot be read. The simulator's gateways had passed every seal, which a real one does not. They now pass only the files that the operator has given out.

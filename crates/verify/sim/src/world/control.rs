@@ -162,6 +162,9 @@ impl World {
             self.host(place, booted_ms).take(|host| Role::start(host, (&plan, rulebook), identity, disk));
         let started = started.map(|mut role| {
             role.hold_keys(&self.nodes[place].later_secrets);
+            if let Role::Gateway(gateway) = &mut role {
+                gateway.check_seals_by(self.seals.check());
+            }
             let (jobs, lanes_free_ms, deferred) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
             self.nodes[place].running = Some(Running {
                 role,
@@ -247,7 +250,7 @@ impl World {
         if let Some(keep_bytes) = self.keep_bytes {
             file = file.with_history(HistorySettings { keep_bytes, ..HistorySettings::at("in memory") });
         }
-        file.with_format(self.format).with_round_ms(self.round_ms)
+        self.seals.seal(file.with_format(self.format).with_round_ms(self.round_ms))
     }
 
     /// Gives a node the newest revision.

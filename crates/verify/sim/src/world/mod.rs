@@ -11,6 +11,7 @@ mod links;
 mod node;
 mod restore;
 mod role;
+mod seals;
 mod stalls;
 mod tails;
 mod turn;
@@ -89,6 +90,7 @@ pub(crate) struct World {
     pub(crate) network: Arc<Network>,
     /// The archives that each revision names.
     archives: BTreeMap<u64, ArchiveSets>,
+    seals: seals::Seals,
     /// A builder group that this revision only announces.
     pub(crate) announced: Option<BuilderInfo>,
     /// When every group had committed a longer retention than the plan's.
@@ -165,6 +167,7 @@ impl World {
             announced: None,
             history: Default::default(),
             keep_bytes: plan.keep_bytes,
+            seals: seals::Seals::default(),
             format: plan.format,
             round_ms: plan.round_ms,
             has_had_rounds: false,

@@ -56,7 +56,6 @@ impl Role {
             };
             let mut gateway = Gateway::new(config, disk, host)?;
             gateway.keep_file(file);
-            gateway.check_seals_by(SealCheck::accept_all());
             return Ok(Self::Gateway(gateway.into()));
         }
         let (replica, key) = (replica_config(plan, &file.network, id), group_key(id.group));
