@@ -12,4 +12,6 @@
 
 **Cost.** A full leader looks up 16 times as many keys in each turn as before. That was not measured. A watch whose answer is lost still stays until it expires.
 
+**Result.** In one run on real processes, those 200 shoppers got 22,624 answers and no error. With 64 seats each they got 17,505 answers, and error 2002 3,804 times, while another gateway's clients got no error.
+
 **Test.** `a_crowd_of_simulations_puts_none_in_doubt_and_leaves_no_watches`.
