@@ -15,3 +15,8 @@ If one has come since the announcement, the change ends as before, and the revis
 **Cost.** A replica that only broke has the same effect, and shops then lack the key in service. `--keep-announced` is for that. A replica that release 0.4.0 has replaced left no note, and the command only warns of it.
 
 **Tests.** `one_change_of_a_key_ends_a_theft_though_a_key_was_announced_before`, `an_announced_key_outlasts_a_change_of_the_authority_only_if_the_operator_says_so`.
+
+## 933: the way back
+
+An independent test of the upgrade found that the first fix noted each revocation in a new field of the operator's folder, which 0.4.0 refuses. So after a replica was replaced beside an announced key, going back left the operator without commands. And a revocation by 0.4.0 went unnoticed.
+Revocations are now read from the milestones that both releases keep. The field is written only by a restore, or by a `change-key` that must draw a further key, and goes when that change ends.

@@ -178,6 +178,8 @@ async fn one_change_of_a_key_ends_a_theft_though_a_key_was_announced_before() {
     let stolen = eventually("the replica has both secrets", loot).await;
 
     fleet.change(&format!("replace-replica {victim}")).await;
+    let estate = fs::read_to_string(fleet.path("operator/deployment.toml")).unwrap();
+    assert!(!estate.contains("exposed_keys"), "the last release could not read the folder");
     fleet.run_admin("change-key payments-0").await.unwrap();
 
     let change = last_change(&fleet, PAYMENTS).unwrap();

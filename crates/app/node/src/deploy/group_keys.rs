@@ -80,7 +80,7 @@ impl Deployment {
         self.file.network.key_changes.of(group).last().filter(|it| !it.is_done())
     }
 
-    /// Call it when something that has the secrets of `group` is no longer trusted.
+    /// Call it when a backup that has the secrets of `group` is restored.
     pub(super) fn note_exposure(&mut self, group: Name) {
         if self.key_change_of(group).is_some() {
             self.estate.exposed_keys.entry(group).or_insert(Exposure::Noted);
@@ -90,6 +90,7 @@ impl Deployment {
     /// Whether the operator has done what follows a theft since `change` began. Without that, the thief would get any next key too.
     fn is_exposed(&self, group: Name, change: &KeyChange) -> bool {
         self.estate.exposed_keys.contains_key(&group)
+            || self.estate.milestones.has_changed_since(group, change.revision)
             || self.file.group(group).into_iter().any(|id| self.is_leaving(id) || self.host_of(id).is_none())
             || self.file.charters.under_way().is_some()
             || self.file.charters.0.iter().any(|it| it.revision > change.revision)

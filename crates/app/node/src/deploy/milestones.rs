@@ -25,6 +25,11 @@ pub(super) struct Milestones {
 }
 
 impl Milestones {
+    /// Whether a replica of `group` may have been revoked after this `revision`.
+    pub(super) fn has_changed_since(&self, group: Name, revision: u64) -> bool {
+        self.changed.get(&group).and_then(BTreeSet::last).is_some_and(|&last| last > revision)
+    }
+
     pub(super) fn note_change(&mut self, old: &NetworkFile, new: &NetworkFile) {
         let is_confirmed = new.announcement.is_none()
             && old.new_builder().is_some_and(|announced| new.network.builder(announced).is_some());

@@ -104,7 +104,6 @@ impl Deployment {
         self.file.nodes.remove(&id);
         self.file.starting.remove(&id);
         self.estate.postponed.remove(&id);
-        self.note_exposure(id.group);
     }
 
     /// The `preferred` host, unless another archive of `set` has come to it. Nobody has chosen the next, so that
