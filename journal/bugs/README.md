@@ -357,3 +357,16 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Singles took over 4 s when a zone was lost](839-late-singles-when-a-zone-is-lost.md)
 - [Each read of a busy key walked every open part](reads-that-each-walked-every-open-part.md)
 - [A crowd of simulations was in doubt](932-a-crowd-of-simulations-was-in-doubt.md)
+- [A buyer paid in time, and a later buyer got the seat](819-a-paid-cart-went-to-a-later-buyer.md)
+- [After a theft, `change-key` put the thief's key in service](820-a-stolen-key-went-into-service.md)
+- [Seats without a number, places that had moved, and sales that did not add up](821-three-wrong-counts.md)
+- [A slow ledger held up all bundles, and landed none of its own](837-a-slow-ledger.md)
+- [A gateway that had missed a change of keys gave out the old ones](842-a-gateway-gave-out-old-keys.md)
+- [A read showed a bundle that a slower ledger still denied](920-a-read-was-dated-before-a-slow-ledgers-hold.md)
+- [On an EVM ledger, a bundle failed for money that a saved one was about to bring](922-a-token-that-lacked-funds-did-not-wait.md)
+- [A bundle that changed a busy sale never got its turn](923-a-writer-starved-behind-readers.md)
+- [Healthy ledgers' receipts waited for a slow ledger that had stalled](924-receipts-waited-for-a-stalled-ledger.md)
+- [Later buyers on a quicker ledger got every seat](925-later-buyers-got-every-seat.md)
+- [A chain of payments broke behind a lender that a read had missed](927-a-lender-that-a-read-had-missed.md)
+- [A lapsed cart held up its seat](930-a-lapsed-cart-held-up-its-seat.md)
+- [An overload that proved itself](an-overload-that-proved-itself.md)
