@@ -16,7 +16,7 @@ With overlapping rounds, four more tests in `backlogs.rs` send a slow ledger 4,0
 
 ## Measured
 
-The tester's script on six cores of a busy machine, once each.
+The first script on six cores of a busy machine, once each.
 
 | | healthy ledgers' bundles refused | when, after the return |
 | --- | --- | --- |
