@@ -123,13 +123,15 @@ fn beside_a_slow_ledger(stage: &mut Stage, duration_ms: u64) -> (usize, u64) {
 
 #[test]
 fn a_ledger_with_slow_reads_or_votes_holds_up_no_other_bundle_and_lands_its_own() {
-    for (read_ms, commit_ms, most_ms) in [(0, 140, 300), (350, 400, 1300), (0, 900, 1600)] {
+    for (read_ms, commit_ms, most_at_first_ms, most_ms) in
+        [(0, 140, 400, 300), (350, 400, 1700, 1300), (0, 900, 2500, 1600)]
+    {
         let mut stage = Stage::start_with_rounds();
         (stage.ledger(LEDGERS[0]).read_ms, stage.ledger(LEDGERS[0]).commit_ms) = (read_ms, commit_ms);
         // The builder gives up on the first votes that are very late, and learns from them.
         let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 4000);
         assert!(
-            held_up_percent <= 2 && own_ms <= most_ms + commit_ms,
+            held_up_percent <= 2 && own_ms <= most_at_first_ms,
             "at first: {held_up_percent}%, {own_ms} ms"
         );
         let (held_up_percent, own_ms) = beside_a_slow_ledger(&mut stage, 4000);

@@ -241,7 +241,7 @@ fn a_crowd_pays_once_for_each_seat_though_a_leader_dies_in_the_middle_of_its_rou
     });
 }
 
-/// Slow commits and a slow first read have the round read again for the second bundle.
+/// With slow commits and a slow first read, the second bundle has a round of its own, whose read is never answered.
 #[test]
 fn a_round_is_not_offered_to_a_ledger_that_has_answered_only_an_earlier_rounds_read() {
     let mut story =
