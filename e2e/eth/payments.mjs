@@ -43,7 +43,16 @@ export async function payAtOnce(t) {
   const provider = new ethers.JsonRpcProvider(DIRECT_URL)
   t.after(() => provider.destroy())
   const [wallet, to, client] = [new ethers.Wallet(freshKey(), provider), stranger(), freshClient(http(DIRECT_URL))]
-  for (const pay of [() => wallet.sendTransaction({ to, value: 1n }), () => client.sendTransaction({ to, value: 1n })]) {
+  // Estimates vary, so only a given gas limit makes the two payments' bytes the same.
+  const sameBytes = /another call has just landed these same bytes, as 0x\w{64}/
+  const sameNonce = new RegExp(`nonce too low|${sameBytes.source}`)
+  const cases = [
+    [() => wallet.sendTransaction({ to, value: 1n }), sameNonce],
+    [() => client.sendTransaction({ to, value: 1n }), sameNonce],
+    [() => wallet.sendTransaction({ to, value: 1n, gasLimit: 21_000n }), sameBytes],
+    [() => client.sendTransaction({ to, value: 1n, gas: 21_000n }), sameBytes],
+  ]
+  for (const [pay, refusal] of cases) {
     const balance = async () => Number(await call('eth_getBalance', to, 'latest'))
     const before = await balance()
     // The last send has ended at a cut, so these two meet at the next.
@@ -51,7 +60,7 @@ export async function payAtOnce(t) {
     const outcomes = await Promise.allSettled([pay(), pay()])
     const errors = outcomes.filter((it) => it.status === 'rejected').map((it) => it.reason.message)
     assert.equal((await balance()) - before, 2 - errors.length, 'each confirmed payment has arrived')
-    assert.ok(errors.length < 2 && errors.every((it) => /nonce too low|another call has just landed these same bytes, as 0x\w{64}/.test(it)), errors.join())
+    assert.ok(errors.length < 2 && errors.every((it) => refusal.test(it)), errors.join())
   }
 }
 
