@@ -58,6 +58,13 @@ pub struct Allowances {
     /// any record that does not say.
     #[serde(default = "yes")]
     pub before_format_11: bool,
+    /// Some blocks may be from before format 12, when a raw transaction could land after any failure but a revert.
+    /// That holds for any record that does not say.
+    #[serde(default = "yes")]
+    pub before_format_12: bool,
+    /// All blocks are. So no failure but a revert is told again once its cause has gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub all_before_format_12: bool,
     /// Parts may have landed in blocks that were still open, and singles before their cut. So an outcome proves no seal, and
     /// a read's `asOf` is only a lower bound. Set it if the network has had rounds at any time in the run.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

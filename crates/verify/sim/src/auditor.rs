@@ -180,9 +180,12 @@ impl Auditor {
         let chains = BothChains { blocks: self.chains, eth: eth.0 };
         let (network, genesis) = (story.world.network.clone(), story.world.plan.genesis.clone());
         let has_rounds = story.world.has_had_rounds;
+        let formats = [story.world.plan.format, story.world.format];
         let allowances = Allowances {
             group_clocks_ms: 1000,
             before_format_11: false,
+            before_format_12: formats.iter().any(|&it| it < 12),
+            all_before_format_12: formats.iter().all(|&it| it < 12),
             has_rounds,
             ..Allowances::default()
         };

@@ -497,7 +497,7 @@ impl Plan {
         Self { faults: faults.unwrap_or(self.faults), changes: changes.unwrap_or(self.changes), ..self }
     }
 
-    /// Whether no machine fails.
+    /// Whether no machine fails. A ledger may be slow.
     pub(crate) fn is_calm(&self) -> bool {
         let loses_machines = |change: &Change| {
             matches!(
@@ -507,7 +507,6 @@ impl Plan {
         };
         self.faults.is_empty()
             && !self.has_long_outage
-            && self.slow_ledger.is_none()
             && self.episode.is_none()
             && !self.changes.iter().any(loses_machines)
     }

@@ -61,6 +61,16 @@ const LIES: &[(&str, Lie)] = &[
     ("which is in no block", |it| it.send_again(TICKETS, RawAnswer::Landed)),
     ("after it was seen to have landed", |it| it.send_again(MONEY, RawAnswer::Failed(Reason::AlreadyExists))),
     ("though it had reverted", |it| it.send_again(MONEY, RawAnswer::Failed(Reason::Reverted))),
+    ("though it had failed for good", |it| {
+        it.send_again(MONEY, RawAnswer::Failed(Reason::InsufficientFunds))
+    }),
+    // It lacked ether while its nonce was free, but the sending of that time failed for another reason.
+    ("said Failed(InsufficientFunds)", |it| it.lack_ether_after(Reason::TooBusy)),
+    // Format 11 remembers no such failure.
+    ("said Failed(InsufficientFunds)", |it| {
+        it.setting.allowances.all_before_format_12 = true;
+        it.lack_ether_after(Reason::InsufficientFunds)
+    }),
     ("was never true", |it| it.fail_another_checkout(Reason::Reverted)),
     ("was never true", |it| it.fail_another_checkout(Reason::InsufficientFunds)),
     ("was never true", |it| it.fail_another_checkout(Reason::NotFound)),
@@ -90,13 +100,17 @@ fn the_audit_catches_each_lie_about_an_evm_ledger() {
     for (number, (complaint, lie)) in LIES.iter().enumerate() {
         let mut history = honest.clone();
         lie(&mut history);
-        let options = Options { threads: 1, ..Options::default() };
-        let verdict = sb_audit::check(&history.setting, &history.record, &history.chains, &options).unwrap();
-        if !verdict.to_string().contains(complaint) {
+        let verdict = history.verdict();
+        if !verdict.contains(complaint) {
             missed.push(format!("lie {number}: {verdict}"));
         }
     }
     assert!(missed.is_empty(), "{}", missed.join("\n"));
+
+    let mut repeated = honest;
+    repeated.lack_ether_after(Reason::InsufficientFunds);
+    let verdict = repeated.verdict();
+    assert!(!verdict.contains("said Failed"), "a failure stands: {verdict}");
 }
 
 fn expectation(purchase: &Step, topic: [u8; 32]) -> Step {
@@ -122,6 +136,11 @@ impl History {
             record: Record::load(&directory).unwrap(),
             chains,
         }
+    }
+
+    fn verdict(&self) -> String {
+        let options = Options { threads: 1, ..Options::default() };
+        sb_audit::check(&self.setting, &self.record, &self.chains, &options).unwrap().to_string()
     }
 
     fn busy_block(&mut self, ledger: Name) -> &mut Vec<Included> {
@@ -180,6 +199,13 @@ impl History {
         let send = EthSeen::Send { from: step.from, transaction, answer: RawAnswer::Failed(reason) };
         let (answered_ms, seen) = (self.end_ms() + 1, Seen::Eth(MONEY, send));
         self.record.call(&Call { gateway: 0, asked_ms, answered_ms, seen });
+    }
+
+    /// A payment of too much ether fails for `first_reason`, and for lack of ether long after its nonce was used.
+    fn lack_ether_after(&mut self, first_reason: Reason) {
+        let too_much = |it: &mut TxEip1559| it.value = !it.value >> 8;
+        self.fail_another_payment(too_much, 0, first_reason);
+        self.fail_another_payment(too_much, self.end_ms(), Reason::InsufficientFunds);
     }
 
     fn fail_another_checkout(&mut self, reason: Reason) {

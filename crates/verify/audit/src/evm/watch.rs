@@ -4,7 +4,7 @@ use alloy_primitives::{B256, U256, keccak256};
 use alloy_sol_types::SolCall;
 use sb_contracts::{MONEY, Money};
 use sb_eth::to_eth;
-use sb_protocol::{Address, AsOf};
+use sb_protocol::{Address, AsOf, Reason};
 
 use super::Read;
 use crate::{Call, EthSeen, Map, RawAnswer, transactions::NEVER};
@@ -25,6 +25,22 @@ pub(crate) struct Known {
     pub(crate) seen_landed_ms: u64,
     /// Some attempt to send it was neither refused nor said to have failed.
     pub(crate) may_land: bool,
+    /// When each sending began that has failed for this reason, or without one may have failed for any.
+    failures: Vec<(Option<Reason>, u64)>,
+}
+
+impl Known {
+    fn note_failure(&mut self, reason: Option<Reason>, asked_ms: u64) {
+        match self.failures.iter_mut().find(|it| it.0 == reason) {
+            Some((_, first_ms)) => *first_ms = asked_ms.min(*first_ms),
+            None => self.failures.push((reason, asked_ms)),
+        }
+    }
+
+    fn may_have_failed_from_ms(&self, reason: Reason) -> u64 {
+        let fitting = self.failures.iter().filter(|it| it.0.is_none_or(|other| other == reason));
+        fitting.map(|it| it.1).min().unwrap_or(NEVER)
+    }
 }
 
 impl Watch {
@@ -36,6 +52,15 @@ impl Watch {
                 let known = self.known(hash);
                 (known.from, known.sent_ms) = (Some(*from), known.sent_ms.min(call.asked_ms));
                 known.may_land |= is_taken_back || matches!(answer, RawAnswer::Landed | RawAnswer::Unknown);
+                match *answer {
+                    _ if is_taken_back => known.note_failure(None, call.asked_ms),
+                    // These two are about a wrapper, and say nothing of what its transaction met.
+                    RawAnswer::Unknown | RawAnswer::Failed(Reason::Expired | Reason::Lost) => {
+                        known.note_failure(None, call.asked_ms);
+                    }
+                    RawAnswer::Failed(reason) => known.note_failure(Some(reason), call.asked_ms),
+                    RawAnswer::Landed | RawAnswer::Refused => {}
+                }
                 (hash, *answer == RawAnswer::Landed)
             }
             EthSeen::Receipt { hash, block } => (*hash, block.is_some()),
@@ -53,10 +78,11 @@ impl Watch {
         *first_ms = sent_ms.min(*first_ms);
     }
 
-    /// When these bytes were first sent, raw or wrapped.
-    pub(crate) fn first_sent_ms(&self, transaction: &[u8]) -> u64 {
+    /// When the first sending of these bytes began that may have failed for `reason`. Any in a client's wrapper may have.
+    pub(crate) fn may_have_failed_from_ms(&self, transaction: &[u8], reason: Reason) -> u64 {
         let hash = keccak256(transaction);
-        let raw_ms = self.transactions.get(&hash).map_or(NEVER, |known| known.sent_ms);
+        let raw_ms =
+            self.transactions.get(&hash).map_or(NEVER, |known| known.may_have_failed_from_ms(reason));
         self.wrapped_ms.get(&hash).map_or(raw_ms, |&wrapped_ms| wrapped_ms.min(raw_ms))
     }
 
@@ -69,7 +95,13 @@ impl Watch {
     }
 
     fn known(&mut self, hash: B256) -> &mut Known {
-        let unknown = Known { from: None, sent_ms: NEVER, seen_landed_ms: NEVER, may_land: false };
+        let unknown = Known {
+            from: None,
+            sent_ms: NEVER,
+            seen_landed_ms: NEVER,
+            may_land: false,
+            failures: Vec::new(),
+        };
         self.transactions.entry(hash).or_insert(unknown)
     }
 }

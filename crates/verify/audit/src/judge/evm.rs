@@ -54,6 +54,12 @@ impl Judge<'_> {
                     {
                         wrong(Promise::HonestFailure, "which has landed though it had reverted");
                     }
+                    (RawAnswer::Failed(reason), true)
+                        if stands_from_format_12(reason)
+                            && !self.audit.setting.allowances.before_format_12 =>
+                    {
+                        wrong(Promise::HonestFailure, "which has landed though it had failed for good");
+                    }
                     (RawAnswer::Failed(_), true) if self.was_seen_landed(call, place, &hash) => {
                         wrong(Promise::ForwardOnly, "after it was seen to have landed");
                     }
@@ -105,16 +111,13 @@ impl Judge<'_> {
     pub(super) fn is_true_on_evm(&self, chain: &Chain, blame: &Blame) -> bool {
         let trace = &self.traces[blame.place];
         // A sure failure stands, so it may be that of an earlier sending of the same bytes.
-        let stands = !matches!(
-            blame.failure.reason,
-            Reason::Held | Reason::TooBusy | Reason::NotFound | Reason::AlreadyExists
-        );
-        let first_sent_ms = blame
-            .bundle
-            .raw_transaction()
-            .filter(|_| stands)
-            .map_or(u64::MAX, |bytes| self.watches[blame.place].evm.first_sent_ms(bytes));
-        let from_ms = first_sent_ms.min(*blame.during_ms.start());
+        let stands = blame.failure.reason == Reason::Reverted
+            || stands_from_format_12(blame.failure.reason)
+                && !self.audit.setting.allowances.all_before_format_12;
+        let earlier_ms = blame.bundle.raw_transaction().filter(|_| stands).map_or(u64::MAX, |bytes| {
+            self.watches[blame.place].evm.may_have_failed_from_ms(bytes, blame.failure.reason)
+        });
+        let from_ms = earlier_ms.min(*blame.during_ms.start());
         let seen = self.progress[blame.place].reached_before(self.audit.surely_before(from_ms));
         let height = seen.map_or(0, |seen| seen.height);
         let window = chain.window(height, self.audit.surely_after(*blame.during_ms.end()));
@@ -147,6 +150,18 @@ impl Judge<'_> {
             }
         }
     }
+}
+
+/// Whether a raw transaction that has failed for this reason can never land, as has long been so after a revert.
+fn stands_from_format_12(reason: Reason) -> bool {
+    matches!(
+        reason,
+        Reason::InsufficientFunds
+            | Reason::RuleBroken
+            | Reason::NotAuthorised
+            | Reason::NotIssuer
+            | Reason::StateFull
+    )
 }
 
 /// `may_be_refusal` says whether the blamed reason is one that a ledger gives for what it refuses to run.

@@ -185,6 +185,7 @@ fn setting(
         group_clocks_ms: GROUP_CLOCK_ERROR_MS + clock_error_ms + network.delay_ms,
         // A gateway does not tell its clients which formats the network has used.
         before_format_11: true,
+        before_format_12: true,
         has_rounds: scenario.network.has_rounds(),
         ..Allowances::default()
     };
