@@ -32,3 +32,14 @@ A check may change only if it was itself wrong, and then only into one as strict
 | That of 821 | stricter | The sale must be refused, and the last seat be readable. |
 | The estimate of a plain payment, `garbled`, `progress`, and the stages of tests | as strict | They follow a new format, field or argument. |
 | Scenarios' bounds, `checks`, and the list of deliberate bugs | as strict | None was changed or removed. |
+
+## What was mended
+
+Four of the five. The nodes pass each as they are.
+
+- **The audit** reaches back only to a sending that failed for the same reason or whose outcome is unknown, and in a run of format 11 only for a revert. In a run of format 12 it forbids a landing after every failure that stands. `evm_audit.rs` has a forgery of each.
+- **`payAtOnce`** also pays with a gas limit of 21,000, and then accepts only *another call has just landed these same bytes*.
+- **The builder's test** has its 400 ms again.
+- **The simulator** excuses only the slow ledger from a block in every slot.
+
+Known issue 14 still has no expected failure: the story of the flapping link passed on seeds 1000 to 1179 too. That and the rest are under [checks that are still kind](../open.md#checks-that-are-still-kind).
