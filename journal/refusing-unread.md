@@ -28,7 +28,7 @@ This is the first collapse that was traced, on five ledgers, in core-seconds of 
 | change | by itself |
 | --- | --- |
 | A ledger's window falls to 256, and the round trip is timed anew there. | On the test bench, a leader that can save 8,000 a second and whose answers slow by 300 ms saved 426 in its worst second, and now 7,451. On real processes the flood's first two seconds served 7,407 and 13,560 singles, against 1,812 and 2,670. |
-| A builder's first window is 256. | Not separated: one pair of runs showed nothing beyond the noise. |
+| A builder's first window is 256. **Undone.** | Not separated: one pair of runs showed nothing beyond the noise. In a story it got 72% of a burst of 10,000 good bundles refused. The figures on this page were taken with it. |
 | A queued bundle waits only 300 ms once something else in its call has been refused. | Not separated from the next row. The two together took 11,358 served to 19,908, and bundles' p99 from 3.1 s to 1.8, in one pair. |
 | While the machine is short of processors, a connection that queues keep refusing is read at 1.3 times the rate at which it is served. The rest of its sends are refused unread (`rpc/overload/door.rs`). | With the others in place: 17,270 to 20,525 at 45,000 offered, and 18,277 to 19,070 in a storm. |
 

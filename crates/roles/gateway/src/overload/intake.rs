@@ -13,12 +13,10 @@ use crate::sends::SendTag;
 
 /// The leader has as much as it answers in this time, which covers the pause in which it cuts and seals.
 const WINDOW_MS: u64 = 300;
-/// A ledger may have 100 ms of one core's signature checks before its rate is known.
-const OF_SINGLES: Floors = Floors { first: 2_048, behind: 256, queueless: 256 };
-/// Bundles can wait here until their leader has shown its rate. A flood of them would take the processors that singles need.
-const OF_BUNDLES: Floors = Floors { first: 256, behind: 64, queueless: 128 };
-/// So many waiting transactions are no sign of a surge.
-const LEAST_SURGE: usize = 2_048;
+/// While a leader keeps up, it shows nothing of its rate, and may have this much: about 100 ms of one core's signature checks.
+const FIRST_WINDOW: usize = 2_048;
+const OF_SINGLES: Floors = Floors { behind: 256, queueless: 256 };
+const OF_BUNDLES: Floors = Floors { behind: 64, queueless: 128 };
 /// What an ordinary bundle weighs for its one signature.
 const BUNDLE_WEIGHT: usize = 3;
 /// A single may wait for so long before it goes to its ledger. With the window, that is what its 2 s can spare.
@@ -38,10 +36,8 @@ const SWEEP_MS: u64 = 50;
 
 /// The least sizes of a window, in ordinary transactions. Journal: journal/refusing-unread.md.
 struct Floors {
-    /// While its leader keeps up, and so shows nothing of its rate.
-    first: usize,
-    /// Once that is known. On a machine that is short of processors answers are slow however few are asked for, and a
-    /// smaller window would leave the leader's checks idle.
+    /// Once its leader's rate is known. On a machine that is short of processors answers are slow however few are asked for,
+    /// and a smaller window would leave the leader's checks idle.
     behind: usize,
     /// Only with so few under way is an answer's time taken for the round trip. With more, a slow leader's queue would
     /// pass for distance, and widen the window that has caused it.
@@ -132,7 +128,7 @@ impl Intake {
 
     fn follow_surge(&mut self, now_ms: u64) {
         // After a pause the whole queue may fit in the window, and is then no nearer its answers.
-        let waiting = self.weight().saturating_sub(self.weight_of(LEAST_SURGE));
+        let waiting = self.weight().saturating_sub(self.weight_of(FIRST_WINDOW));
         if self.has_queue() {
             self.surge.get_or_insert_with(|| Surge::new(now_ms, self.led_ms));
         } else {
@@ -182,8 +178,9 @@ impl Intake {
     }
 
     fn window_size(&self) -> WindowSize {
-        let Floors { first, behind, .. } = self.floors();
-        let least = self.weight_of(if self.is_behind || self.delay.is_overloaded() { behind } else { first });
+        let behind = self.floors().behind;
+        let least =
+            self.weight_of(if self.is_behind || self.delay.is_overloaded() { behind } else { FIRST_WINDOW });
         let unevenness_ms = self.usual_time.get_ms().saturating_sub(self.window.round_trip_ms());
         WindowSize { queue_ms: WINDOW_MS.min(self.delay.allowed(WINDOW_MS) + unevenness_ms), least }
     }

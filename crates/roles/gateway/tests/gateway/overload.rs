@@ -268,15 +268,6 @@ fn a_singles_refusal_does_not_wait_for_a_bundle_of_its_call_that_is_still_queued
     assert!(stage.answer(&saved).is_none(), "the other bundles keep a burst's patience");
 }
 
-/// On a machine that is short of processors, its checks would take seconds from those of singles.
-#[test]
-fn a_builder_that_has_shown_no_rate_gets_only_a_little_of_a_flood() {
-    let mut stage = Stage::new();
-    stage.send((0..2000).map(purchase), None);
-    stage.pass_batch_gap();
-    assert!((256..=512).contains(&stage.all_asked(BUILDER).iter().flat_map(Asked::bundles).count()));
-}
-
 #[test]
 fn a_flood_before_a_leader_that_has_yet_to_answer_is_refused_before_its_clients_send_again() {
     let mut stage = Stage::new();
