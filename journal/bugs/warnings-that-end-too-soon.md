@@ -65,3 +65,12 @@ Seed 1010100177 found the singles of both ledgers turned away for over 2 s, whic
 An archive that was seeded while it had no log now warns of a short log only once it has stored all that a leader had committed, though a contradicted mark, or one from an overlooked witness, still makes it warn at once; to wait only for the first entries did not help, since the log came in several runs.
 An independent reading found that this withheld a true warning for good, if a group on old disks seeded the archives and then died. So the archive waits only while the group has offered it some log within the last second.
 By reading, an empty archive that has been offered no checkpoint, or one that restarts halfway, can still warn needlessly, which holds up a ledger in doubt until 3 s after its last warning.
+
+## A warning outlasted its cause
+
+Seed 50009313, with `--evm false`, found a restored ledger's singles turned away for 2 s once rounds overlapped and its story had changed. All archives had been wiped, and one builder group then lost its majority while it refilled them. There were two causes.
+
+- The second of silence counted from the offer of the checkpoint, and fetching that took most of it. So the archives warned 180 ms after the group had stopped. It now counts from the end of the fetch.
+- That alone only moved the failure to a later single. The all-clear waited for the marks of *another* builder group, of which the archives had no log yet and had never warned. A mark that has yet to be compared now keeps up only a warning about its own group.
+
+The seed was not changed, and is among those that CI runs. Neither cause has a story of its own.

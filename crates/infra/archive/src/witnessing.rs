@@ -6,7 +6,10 @@
 //! An archive that waits for a silent peer serves nobody, but is a witness all the same: it shows what its disk holds, and
 //! it warns. Any two intact archives include one that has all that was archived.
 
-use std::{collections::BTreeMap, task::Poll};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    task::Poll,
+};
 
 use sb_group::{Message, Oversight, SignedMark, WitnessMessage};
 use sb_host::Host;
@@ -28,8 +31,8 @@ pub(crate) struct Witnessing {
     reminders: BTreeMap<(Name, NodeId), Reminder>,
     /// That of the network file which it follows.
     revision: Option<u64>,
-    /// Whether it has warned, and not yet taken that back.
-    has_warned: bool,
+    /// The builder groups of which it has warned, and not yet taken that back.
+    warned_of: BTreeSet<Name>,
     /// The uptime at which this incarnation began.
     pub(crate) began_ms: u64,
     /// The uptime at which it last compared the marks with the logs.
@@ -123,7 +126,7 @@ impl Witnessing {
     /// Compares the marks with the logs, and warns the ledgers if the archives lack one.
     pub(crate) fn tick(&mut self, host: &mut dyn Host, shared: &Shared, groups: &mut BTreeMap<Name, Group>) {
         let (now_ms, network) = (host.uptime_ms(), &shared.file.network);
-        let (mut has_lost, mut is_clear) = (false, self.has_warned);
+        let (mut has_lost, mut is_clear) = (false, !self.warned_of.is_empty());
         self.ticked_ms = now_ms;
         let misses_a_peer = self.misses_a_peer(host, shared);
         self.reminders.retain(|&(name, witness), reminder| {
@@ -148,7 +151,8 @@ impl Witnessing {
             } else if (is_lacking || overlooked_in.is_some()) && !network.has_node(witness) {
                 *overlooked_in = Some(network.revision);
             }
-            is_clear &= *finding == Finding::BorneOut;
+            // A mark that has yet to be compared is no ground for a warning, and so keeps none up but its own group's.
+            is_clear &= *finding == Finding::BorneOut || !is_lacking && !self.warned_of.contains(&name);
             // An emptied archive is short of every mark until the group has sent it the rest of its log.
             let is_early =
                 *finding == Finding::Short && overlooked_in.is_none() && group.is_being_refilled(now_ms);
@@ -157,6 +161,7 @@ impl Witnessing {
                 let (index, is_short) = (mark.progress.position.index, *finding == Finding::Short);
                 tracing::debug!(group = %name, %witness, index, ?own, is_short, "the log lacks a mark");
                 has_lost = true;
+                self.warned_of.insert(name);
             }
             true
         });
@@ -164,7 +169,9 @@ impl Witnessing {
         let lacking = self.reminders.values().filter(|it| it.finding != Finding::Open);
         let oversight = (lacking.filter_map(|it| it.overlooked_in).max())
             .map(|revision| Oversight { revision, age_ms: now_ms - self.began_ms });
-        self.has_warned = (self.has_warned || has_lost) && !is_clear;
+        if is_clear {
+            self.warned_of.clear();
+        }
         let news = Message::WitnessMessage(if is_clear {
             WitnessMessage::AllClear
         } else {

@@ -45,7 +45,7 @@ pub(crate) struct Group {
     /// Set if this process was seeded while it had no log: the index at which it will have all that the group had
     /// committed. It is the highest possible until a leader has said.
     refilled_at: Option<u64>,
-    /// The uptime at which the group last offered it some of its log.
+    /// The uptime at which the group last offered it some of its log, or at which it had fetched the start of that.
     fed_ms: u64,
     intake: intake::Intake,
     queries: queries::Queries,

@@ -205,7 +205,7 @@ impl Group {
         };
         let Some(run) = first_run else { return self.kept.add_checkpoint(stored) };
         tracing::info!(node = %context.shared.id, group = %file.group, file.index, %source, "a log begins at a checkpoint");
-        (self.series, self.kept.next_first) = (file.series, Some(stored));
+        (self.series, self.kept.next_first, self.fed_ms) = (file.series, Some(stored), context.now_ms);
         self.append(context, *run);
     }
 }
