@@ -14,7 +14,7 @@ use crate::{ARCHIVES, BUILDER, PAYMENTS, eventually};
 
 const STOPPED: &str = "is down: its group has stopped, because acknowledged data may be gone";
 /// The first file of a ledger's headers.
-const HEADERS: &str = "store-016-00000000";
+const HEADERS: &str = "store-012-00000000";
 
 fn replica(number: u16) -> NodeId {
     NodeId { group: PAYMENTS, number }
