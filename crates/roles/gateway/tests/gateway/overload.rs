@@ -253,7 +253,9 @@ fn a_singles_refusal_does_not_wait_for_a_bundle_of_its_call_that_is_still_queued
     let mut stage = Stage::new();
     stage.send((0..2000).map(purchase), None);
     stage.send((2000..4000).map(purchase), None);
-    (3..8).for_each(|it| drop(stage.send((2000 * it..2000 * (it + 1)).map(purchase), None)));
+    for call in 3..8 {
+        stage.send((2000 * call..2000 * (call + 1)).map(purchase), None);
+    }
     stage.pass_batch_gap();
     stage.all_asked(BUILDER).iter().for_each(|asked| stage.judge(asked, &Ok(PENDING)));
     let [refused, saved] =
