@@ -17,7 +17,7 @@
 
 ## What is left
 
-With all three, the longest single took 2.8 s in the next run. [The release's runs](../runs/cloud-of-0.5.0.md) have more.
+With all three, the longest single took 2.8 s in the next run. In [the release's runs](../runs/cloud-of-0.5.0.md) it took 2.1 s on calm hosts. While neighbours took 40% or more of a host that was left, singles were refused and took up to 58 s, as with 0.4.0. That was not traced.
 
 A raw transaction that was saved through a lost gateway needs three attempts. The second waits for the cut and hears that another call has landed it, and the third is held for 300 ms for ethers' sake. That took 1.9 to 2.0 s in the other four losses.
 One that is sent during the election misses a cut, and lands with twice the usual number of singles at the next, 1.9 s later.
