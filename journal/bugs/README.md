@@ -370,3 +370,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A chain of payments broke behind a lender that a read had missed](927-a-lender-that-a-read-had-missed.md)
 - [A lapsed cart held up its seat](930-a-lapsed-cart-held-up-its-seat.md)
 - [An overload that proved itself](an-overload-that-proved-itself.md)
+- [A full machine carries less since rounds overlap](934-a-full-machine-carries-less.md)
