@@ -346,6 +346,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Ten free calls a second keep large transactions off an idle EVM ledger](874-unfunded-calls-keep-large-transactions-out.md)
 - [A ledger's wrong clocks ended its carts early, and a block then failed on replay](875-carts-and-wrong-clocks.md)
 - [After a restore, an index named wrong owners of tokens](876-tokens-after-a-restore.md)
+- [A new leader cut too soon after a step of the time](722-a-new-leader-cut-too-soon.md)
 - [A host that was switched off kept its clock's vote](877-a-dead-hosts-clock-still-votes.md)
 - [The repeat of an order failed as `seat_taken`](a-repeat-that-was-not-called-one.md)
 - [An undecided cart never ended](an-undecided-cart-never-ended.md)

@@ -11,8 +11,9 @@ const BUILDER: Name = Name::new("builder-0");
 
 /// The bound is that of the check of the record: 105% of real time, and three blocks to spare. A ledger that keeps
 /// to it by cutting late takes no bundles, so they must go on landing.
-fn climb(mut after_each_step: impl FnMut(&mut Story)) {
-    let mut story = Story::start(0, Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(2, 100));
+fn climb(seed: u64, mut after_each_step: impl FnMut(&mut Story)) {
+    let mut story =
+        Story::start(seed, Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]), Story::genesis(2, 100));
     let height = |story: &mut Story| story.ask(0, GetHead { ledger: CASH }).unwrap().height;
     let (alice, from_ms, first) = (Story::user(1), story.now_ms(), height(&mut story));
     for round in 0..10 {
@@ -31,18 +32,20 @@ fn climb(mut after_each_step: impl FnMut(&mut Story)) {
         }
     }
     let (blocks, ms) = (height(&mut story) - first, story.now_ms() - from_ms);
-    assert!(blocks <= ms * 105 / 100_000 + 3, "too many blocks: {blocks} in {ms} ms");
+    assert!(blocks <= ms * 105 / 100_000 + 3, "too many blocks: {blocks} in {ms} ms, with seed {seed}");
 }
 
 #[test]
 fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_of_clock_steps() {
-    climb(|_| {});
+    climb(0, |_| {});
 }
 
 #[test]
 fn blocks_come_no_more_than_5_percent_fast_under_a_staircase_though_the_lead_keeps_moving() {
-    climb(|story| {
-        let leader = story.leader(CASH);
-        assert!(story.operate(leader, Operation::HandOver(None)));
-    });
+    for seed in 0..4 {
+        climb(seed, |story| {
+            let leader = story.leader(CASH);
+            assert!(story.operate(leader, Operation::HandOver(None)));
+        });
+    }
 }

@@ -16,6 +16,8 @@ pub(super) struct Timekeeping {
     pub(super) unlogged: UnloggedTime,
     /// The uptime that the last [`Command::Pace`](crate::Command::Pace) stands for.
     pub(super) pace_ms: Option<i64>,
+    /// The uptime at which this process applied its first entry.
+    applying_since_ms: Option<u64>,
     /// How far the last entry's time was ahead of the replicas' clocks, as it is after they have gone back.
     pub(super) log_ahead_ms: u64,
 }
@@ -43,8 +45,12 @@ impl<L: Leader> Server<L> {
     pub(super) fn follow_logged_time(&mut self, host: &dyn Host, pace: Option<(u64, i64)>) {
         let logged_ms = self.replica.machine().map_or(0, |(machine, _)| machine.time_ms);
         self.time.log_ahead_ms = logged_ms.saturating_sub(self.replica.time_ms(host));
+        let since_ms = *self.time.applying_since_ms.get_or_insert_with(|| host.uptime_ms());
         if let Some((given_ms, wait_ms)) = pace {
+            // Only an entry from before this process is aged by the time. A fresh one would look old to a replica that
+            // has taken a step of the time before its leader, and the next leader would then cut too soon.
             let age_ms = self.replica.time_ms(host).saturating_sub(given_ms);
+            let age_ms = if age_ms > host.uptime_ms() - since_ms { age_ms } else { 0 };
             let due_ms = wait_ms.saturating_add_unsigned(host.uptime_ms());
             self.time.pace_ms = Some(due_ms.saturating_sub_unsigned(age_ms));
         }

@@ -83,18 +83,12 @@ impl Judge<'_> {
     /// from the sending of a transaction in one block until a later block was known to exist.
     fn pace(&self, trace: &Trace, progress: &Progress) {
         let block_ms = i128::from(self.audit.network.slot_ms * 100 / FASTEST_CLOCK_PERCENT);
-        // With rounds, a part can be sent just before the next cut, so the open block uses up a whole spare one.
-        // The other two must then be what a leader keeps: two whole slots, and not two of the shortest.
-        let slack_ms = match self.audit.setting.allowances.has_rounds {
-            true => 2 * (i128::from(self.audit.network.slot_ms) - block_ms),
-            false => 0,
-        };
         // When height 0 would have been, at the fastest pace allowed, judging by the blocks so far.
         let mut origin_ms = i128::MIN;
         for block in &trace.blocks {
             let seen_ms = self.audit.surely_after(progress.reached_ms(AsOf::new(block.height, false)));
             let height = i128::from(block.height);
-            if i128::from(seen_ms) + slack_ms - (height - i128::from(SPARE_BLOCKS)) * block_ms < origin_ms {
+            if i128::from(seen_ms) - (height - i128::from(SPARE_BLOCKS)) * block_ms < origin_ms {
                 let detail =
                     format_args!("{} reached block {height} faster than one block a slot", trace.ledger);
                 return self.broken(Promise::Sovereignty, None, detail);

@@ -159,16 +159,17 @@ fn with_rounds_nothing_that_is_sent_after_an_outcome_takes_a_place_before_it() {
 }
 
 /// Ann's second checkout is sent at 2,300 ms and lands in block 2. At the fastest pace and with three spare blocks, block 12
-/// can be there 7 * 952 ms later. With rounds, two of the spare ones are whole slots, which is 96 ms sooner.
+/// can be there 7 * 952 ms later.
 #[test]
-fn rounds_allow_blocks_96_ms_ahead_of_the_fastest_pace_and_no_more() {
+fn rounds_allow_no_block_ahead_of_the_fastest_pace() {
     let is_too_fast = |has_rounds, seen_ms: u64| {
         let (mut story, _) = checkouts(has_rounds);
         // The call takes 5 ms.
         story.see(seen_ms - 5, Seen::Block(Sighting::of_header(&story.chains()[&PAY][11].seal)));
         story.verdict().violations.iter().any(|it| it.detail.contains("faster than one block a slot"))
     };
-    for (has_rounds, earliest_ms) in [(false, 2300 + 7 * 952), (true, 2300 + 7 * 952 - 96)] {
+    let earliest_ms = 2300 + 7 * 952;
+    for has_rounds in [false, true] {
         assert!(
             !is_too_fast(has_rounds, earliest_ms) && is_too_fast(has_rounds, earliest_ms - 1),
             "{has_rounds}"

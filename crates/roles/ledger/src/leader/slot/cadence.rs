@@ -120,9 +120,10 @@ impl Cadence {
     pub(super) fn cut(&mut self, cx: &mut Context, height: u64, slot: u64, allows_early: bool) {
         (self.slot, self.start_ms) = (slot, start_ms(cx, slot));
         let (now_ms, slot_ms) = (cx.host.uptime_ms() as i64, cx.network.slot_ms);
-        let all_spare_ms = now_ms - (SPARE_CUTS * slot_ms) as i64;
+        let shortest_ms = (slot_ms * 100).div_ceil(FASTEST_PERCENT);
+        let all_spare_ms = now_ms - (SPARE_CUTS * slot_ms * 100 / FASTEST_PERCENT) as i64;
         let uses_spare = self.may_cut_ms > all_spare_ms;
-        self.may_cut_ms = self.may_cut_ms.max(all_spare_ms) + (slot_ms * 100 / FASTEST_PERCENT) as i64;
+        self.may_cut_ms = self.may_cut_ms.max(all_spare_ms) + shortest_ms as i64;
         self.leading_since_ms = self.leading_since_ms.min(cx.time_ms());
         let slack_ms = SINGLE_SLACK_MS + SINGLE_DELAYS * cx.network.delay_ms;
         let in_time_from_ms = (cx.start_ms(slot + 1) + slack_ms).saturating_sub(SINGLE_WITHIN_MS);
