@@ -16,7 +16,10 @@ def lies(history: History) -> Iterator[Lie]:
     sale = next(it for it in history.transactions[SELLING] if it["hash"] == mint["transactionHash"])
     yield promises.whole_and_once, history.transactions, SELLING, [it for it in history.transactions[SELLING] if it is not sale]
     yield promises.whole_and_once, history.transactions, SELLING, [*history.transactions[SELLING], sale]
-    yield promises.no_part_lands_late, sale["step"], "blockNumber", "0x0"
+    parts = [it for it in history.transactions[SELLING] if history.statuses.get(it["bundleId"], {}).get("link")]
+    early = next(it for it in parts if it["bundleId"] in history.told)
+    passing = next(it for it in parts if history.sent.get(it["bundleId"], 0) > history.told[early["bundleId"]] + 2)
+    yield promises.no_part_lands_late, history.transactions, SELLING, [passing, early]
     busiest = max(history.chains[PAYING], key=lambda it: len(it.get("own", [])))
     yield promises.signed_blocks_replay, busiest, "own", busiest["own"][::-1]
     yield promises.outcomes_stay, history.statuses[history.answered("sb_sendAndWait")[0]["id"]], "status", 400

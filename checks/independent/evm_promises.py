@@ -1,5 +1,6 @@
 """Checks a record against the promises of EVM ledgers. Each check yields its breaches."""
 
+import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -22,9 +23,14 @@ class History:
         self.logs = {ledger: [log for block in chain for it in block["receipts"] for log in it["logs"]]
                      for ledger, chain in self.chains.items()}
         self.sends = defaultdict[str, list[Json]](list)
+        self.sent, self.told = dict[str, float](), dict[str, float]()
         for call in self.calls:
             if call["method"].startswith("eth_sendRaw"):
                 self.sends[hash_of(call["params"][0])].append(call)
+            elif "id" in call:
+                self.sent[call["id"]] = min(call["began"], self.sent.get(call["id"], math.inf))
+                if call["method"] == "sb_sendAndWait" and call.get("result", {}).get("status") == 200:
+                    self.told[call["id"]] = call["ended"]
 
     def answered(self, method: str) -> list[Json]:
         return [call for call in self.calls if call["method"] == method and "result" in call]
@@ -73,11 +79,17 @@ def whole_and_once(history: History) -> Breaches:
 
 
 def no_part_lands_late(history: History) -> Breaches:
-    """One that fails at its settling is tried again, and may then land behind parts that were held after it."""
+    """One that fails at its settling is tried again, and may then land behind parts that were held after it.
+
+    Rounds overlap, so it may also have waited for a slow ledger. But it cannot have, if it was final before the other was sent."""
     for ledger in EVM_LEDGERS:
-        held_at = [(int(it["step"]["blockNumber"], 16), it["bundleId"]) for it in history.transactions[ledger]
-                   if history.statuses.get(it["bundleId"], {}).get("link")]
-        yield from ((ledger, later) for earlier, later in pairwise(held_at) if later[0] < earlier[0])
+        newest = (0, 0.0)  # The latest block that has held a part, and when the last of its parts so far was sent.
+        for it in history.transactions[ledger]:
+            if history.statuses.get(id := it["bundleId"], {}).get("link"):
+                block = int(it["step"]["blockNumber"], 16)
+                if block < newest[0] and history.told.get(id, math.inf) < newest[1]:
+                    yield ledger, block, id
+                newest = max(newest, (block, history.sent.get(id, 0.0)))
 
 
 def signed_blocks_replay(history: History) -> Breaches:
@@ -206,9 +218,19 @@ def no_node_is_troubled(history: History) -> Breaches:
     yield from history.record["troubles"]
 
 
+def tells_of_an_earlier_call(history: History, call: Json) -> bool:
+    """Whether it is the documented answer to a repeat: another call has landed the same bytes while this one waited."""
+    if code(call) != 2001 or not call["method"].startswith("eth_sendRaw"):
+        return False
+    hash = hash_of(call["params"][0])
+    is_repeat = any(it["began"] < call["began"] for it in history.sends[hash])
+    return is_repeat and hash in history.receipts and (call["error"].get("data") or {}).get("hash") == hash
+
+
 def late_singles(history: History, calls: list[Json]) -> Breaches:
     for call in calls:
         has_landed = "result" in call and (call["method"] != "sb_sendAndWait" or call["result"]["status"] == 200)
+        has_landed = has_landed or tells_of_an_earlier_call(history, call)
         if not has_landed or call["ended"] - call["began"] > LIMIT_S:
             yield ([it["name"] for it in history.faults_in(call)], round(call["ended"] - call["began"], 2), call["ledger"], call["method"],
                    call["began"], has_landed or call.get("error") or call.get("result"))

@@ -36,6 +36,16 @@ def is_at_stake(history: History, id: str, fault: Fault) -> bool:
     return all(any(began < told < ended for began, ended in lost) for told in earlier)
 
 
+def has_a_lost_seal(history: History, receipt: dict[str, Any], fault: Fault) -> bool:
+    """With rounds an outcome comes before its block's seal. So a restore can keep the outcome, and seal that block anew."""
+    seals = [part["block"] for part in receipt["parts"] if part["block"]["header"]["ledger"] == fault["group"]]
+    return bool(fault.get("restored")) and any(
+        history.true_time(fault["group"], seal["header"]["sealedAtMs"] / 1000) > fault["given_up"][0]
+        and [block["seal"] for block in history.chains[fault["group"]][seal["header"]["height"] - 1 : seal["header"]["height"]]] != [seal]
+        for seal in seals
+    )
+
+
 def strike(history: History, call: dict[str, Any], fault: Fault) -> list[dict[str, Any]]:
     method, result, group = call["method"], call["result"], fault["group"]
     if method == "sb_outcomes":
@@ -47,7 +57,7 @@ def strike(history: History, call: dict[str, Any], fault: Fault) -> list[dict[st
         struck = [item for item in result if "result" in item and is_at_stake(history, item["result"]["id"], fault)]
         return [item.pop("result") for item in struck]
     if method == "sb_getReceipt":
-        if is_at_stake(history, call["params"]["id"], fault):
+        if is_at_stake(history, call["params"]["id"], fault) or has_a_lost_seal(history, result, fault):
             call["lost_receipt"] = call.pop("result")
     elif "bundle" in call and method != "sb_sendAndWait":
         if history.home(call["bundle"]) == group and (isinstance(result, str) or "result" in result[0]):

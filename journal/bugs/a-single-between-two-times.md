@@ -58,6 +58,6 @@ To take no single until it hears witnesses would let their outage stop it. Expec
 
 **A lie that is taken back** costs the same wait, as seed 8 of `no_liar_closes_the_way_back_from_wrong_clocks` showed. Two gateways of three were 7.7 s ahead, and a single with 2.2 s to live was saved at 12,804 ms.
 At 12,905 the only builder group lied that the time was far ahead, and the cut at 13,000 marked the single as too late. The liar told the truth again at 13,405, but [that mark is for good](expiry-where-clocks-disagree.md), so that witnesses who fall silent cannot let an expired single land.
-The single failed at its true expiry, 2.5 s after its sending. An independent reader found that the mark could be lifted once the witnesses themselves take their time back. That is not built, and has no expected failure yet.
+The single failed at its true expiry, 2.5 s after its sending. An independent reader found that the mark could be lifted once the witnesses themselves take their time back. That is not built. Expected failure: `a_single_is_final_within_2_s_though_a_lie_about_the_time_came_at_its_cut`.
 The simulator had excused this lie only for singles that it got refused. It now also does if the lie came between a single's acknowledgement and the next cut, and then demands an outcome within 2 s of the true expiry.
 A second independent reader found that a repeated lie is excused too. Excusing only the first lie of a run failed seed 8 again: its leader had been lied to at 11,904 and told the truth at 12,406, and the simulator notes only lies, by group. It needs to note the leader's last reading.

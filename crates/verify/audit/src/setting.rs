@@ -1,6 +1,6 @@
 //! The network on which a record was made, and what the check must allow for.
 
-use std::{fs, io, ops::Range, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fs, io, ops::Range, path::Path, sync::Arc};
 
 use sb_protocol::{Genesis, Name, Network, wire};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,10 @@ pub struct Allowances {
     /// The time that each restore of the network gave up, from its cut until the restore, by the clients' clock.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restores_ms: Vec<Range<u64>>,
+    /// When the operator began to close each of these ledgers, by the clients' clock. Any other that the network shows as
+    /// closed may have been so all along.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub closings_ms: BTreeMap<Name, u64>,
     /// Some ledger's policy may have said *never*, or denied a sender.
     pub never_policy: bool,
     /// Clients that kept no record used the network too.

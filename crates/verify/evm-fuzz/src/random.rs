@@ -123,6 +123,9 @@ impl Player {
         if let Some(again) = self.history.reverted().last().filter(|_| self.of_format.one_in(4)).cloned() {
             return self.history.single([again]);
         }
+        if let Some(again) = self.history.last_failed().filter(|_| self.of_format.one_in(4)).cloned() {
+            return self.history.single([again]);
+        }
         let steps = if self.dice.one_in(4) { vec![self.raw()] } else { self.steps() };
         self.history.single(steps)
     }

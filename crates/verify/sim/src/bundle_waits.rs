@@ -84,7 +84,10 @@ impl BundleWaits {
                 sent_ms,
                 id,
             };
-            let is_timed = self.is_timed(world, monitor, id, probe);
+            // Known issue 18. The monitor checks that no refusal of this kind lacks such a cause.
+            let is_outvoted =
+                probe.disputed_ms.iter().any(|it| episode.has_expired_by_witnesses(world, &id, it));
+            let is_timed = !is_outvoted && self.is_timed(world, monitor, id, probe);
             let is_in_rounds = is_timed && self.unsettled_ms + SETTLED_AFTER_MS <= sent_ms;
             let is_beside_slow = slow_ledger(world).is_some();
             let most_ms = in_rounds_ms(world) + if is_beside_slow { BESIDE_SLOW_LEDGER_MS } else { 0 };

@@ -39,17 +39,16 @@ impl EthChains {
     /// Copies each ledger's new blocks, after dropping any that a recovery has taken back.
     pub(crate) fn follow(&mut self, world: &World) {
         for ledger in world.network.ledgers.iter().filter(|it| it.kind == kind::EVM) {
-            let Some(Role::Ledger(leader)) = world.leader(ledger.name).and_then(|id| world.node(id).role())
-            else {
-                continue;
-            };
             let blocks = self.0.entry(ledger.name).or_default();
-            let is_taken_back = |last: &mut Block| match block_of(world, leader, last.head.header.number) {
-                Some(Answer::Block(block)) => block.head.hash != last.head.hash,
-                answer => answer == Some(Answer::Unanswerable(Unanswerable::NotFound)),
-            };
-            while blocks.pop_if(is_taken_back).is_some() {}
-            // The leader's disk may be damaged for longer than the retention.
+            if let Some(leader) = present_leader(world, ledger.name) {
+                let is_taken_back = |last: &mut Block| match block_of(world, leader, last.head.header.number)
+                {
+                    Some(Answer::Block(block)) => block.head.hash != last.head.hash,
+                    answer => answer == Some(Answer::Unanswerable(Unanswerable::NotFound)),
+                };
+                while blocks.pop_if(is_taken_back).is_some() {}
+            }
+            // There may be no leader, or its disk may be damaged, for longer than the retention.
             for id in world.members(ledger.name) {
                 while let Some(Role::Ledger(replica)) = world.node(id).role()
                     && let Some(Answer::Block(next)) = block_of(world, replica, blocks.len() as u64)
@@ -59,6 +58,16 @@ impl EthChains {
                 }
             }
         }
+    }
+}
+
+/// One that has been deposed unawares lacks the newest blocks, which does not mean that they were taken back.
+fn present_leader(world: &World, ledger: Name) -> Option<&sb_ledger::Ledger> {
+    let (id, term_of) = (world.leader(ledger)?, |id| Some(world.node(id).replica()?.term));
+    let is_deposed = world.members(ledger).into_iter().any(|other| term_of(other) > term_of(id));
+    match world.node(id).role()? {
+        Role::Ledger(leader) if !is_deposed => Some(leader),
+        _ => None,
     }
 }
 

@@ -17,8 +17,6 @@ use crate::{
     wrong_clocks::WrongClocks,
 };
 
-/// Promise 5.
-pub(crate) const SINGLE_WITHIN_MS: u64 = 2000;
 /// A ledger is healthy for a single if it has been so for this long before, and stays so meanwhile.
 const HEALTHY_BEFORE_MS: u64 = 2000;
 pub(crate) const LOOK_EVERY_MS: u64 = 100;
@@ -61,7 +59,8 @@ impl Monitor {
                 world.breach(Check::Record(Promise::HonestFailure), detail);
             }
         }
-        let is_up = |id: &mut BundleId| clients.transactions[&*id].sent_ms + SINGLE_WITHIN_MS <= world.now_ms;
+        let within_ms = world.plan.single_within_ms();
+        let is_up = |id: &mut BundleId| clients.transactions[&*id].sent_ms + within_ms <= world.now_ms;
         if let Some(id) = self.singles.pop_front_if(is_up) {
             let single = &clients.transactions[&id];
             let may_linger = || {
@@ -77,7 +76,7 @@ impl Monitor {
             return self.tick(world, clients, clocks);
         }
         if let Some(&id) = self.overtaken.first()
-            && id.is_expired_at(EPOCH_MS + world.now_ms - SINGLE_WITHIN_MS)
+            && id.is_expired_at(EPOCH_MS + world.now_ms - within_ms)
         {
             self.overtaken.remove(&id);
             if clients.transactions[&id].answered_ms.is_none() {

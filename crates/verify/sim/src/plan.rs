@@ -44,6 +44,9 @@ const LONG_OUTAGE_MS: u64 = 25_000;
 /// A rush lies between a close and the next cut.
 const RUSH_MS: u64 = 250;
 
+/// 20 and 100 Mbit/s.
+const LINE_BYTES_PER_MS: [u64; 2] = [2500, 12_500];
+
 /// Narrows what seeds draw, to hunt in one place. The default narrows nothing.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct Focus {
@@ -59,6 +62,9 @@ pub struct Focus {
     /// Give every seed slots of one second and this delay each way, instead of the timings that it draws.
     #[arg(long)]
     pub delay_ms: Option<u64>,
+    /// Give every seed slots of this length, instead of those that it draws.
+    #[arg(long, conflicts_with_all = ["delay_ms", "rush"], value_parser = clap::value_parser!(u64).range(1000..=5000))]
+    pub slot_ms: Option<u64>,
     /// Have every offer of a link without rounds come in two batches, as from a builder of release 0.3.0.
     #[arg(long)]
     pub batches: bool,
@@ -98,7 +104,7 @@ pub struct Focus {
     /// as often as a seed draws.
     #[arg(long)]
     pub stall_one_in: Option<NonZero<u64>>,
-    /// Put one site of every seed behind a line that carries so much each way.
+    /// Put one site of every seed behind a line that carries so much each way, or with 0 none, instead of what it draws.
     #[arg(long)]
     pub line_bytes_per_ms: Option<u64>,
     /// Give every seed clocks that are far off, or a week with every machine off, as one in twenty has anyway.
@@ -136,6 +142,14 @@ pub struct Focus {
     /// Have one ledger of every seed be slow or far away for a while, at first with no other fault.
     #[arg(long, conflicts_with_all = ["rush", "wrong_clocks"])]
     pub slow_ledger: bool,
+}
+
+impl Focus {
+    /// Whether a seed draws its own faults, changes and timings.
+    fn is_free(&self) -> bool {
+        let is_narrowed = self.faults.is_some() || self.fault_kinds.is_some() || self.changes.is_some();
+        !(is_narrowed || self.delay_ms.is_some() || self.rush)
+    }
 }
 
 /// One seed's run, in outline.
@@ -267,6 +281,7 @@ impl Plan {
                 .map(|_| dice.pick(&Change::value_variants()[..=Change::Override as usize]))
                 .collect(),
         }
+        .with_long_slots(focus)
         .with_stalls(focus)
         .with_inward_loss(focus)
         .with_archives(focus)
@@ -319,6 +334,17 @@ impl Plan {
         }
     }
 
+    /// They have dice of their own, and leave alone a seed that was narrowed. A transaction may live for several of them.
+    fn with_long_slots(self, focus: &Focus) -> Self {
+        let dice = &mut Dice::new(self.seed, "long slots");
+        // In format 11, an outage under long slots can keep bundles off a ledger for good.
+        let is_free = focus.is_free() && self.format == Format::newest().number;
+        let drawn_ms = (dice.percent(6) && is_free).then(|| dice.pick(&[1500, 2000, 3000]));
+        let Some(slot_ms) = focus.slot_ms.or(drawn_ms) else { return self };
+        let network = Network { slot_ms, max_lifetime_s: 40, ..Network::clone(&self.network) };
+        Self { network: Arc::new(network), ..self }
+    }
+
     /// They have dice of their own, so that a seed keeps the rest of its plan. One that is run as it was
     /// found before there were stalls has none.
     fn with_stalls(mut self, focus: &Focus) -> Self {
@@ -343,8 +369,10 @@ impl Plan {
 
     /// So has the site that is behind a line.
     fn with_line(self, focus: &Focus) -> Self {
-        let site = Dice::new(self.seed, "line").below(3) as u16;
-        Self { line: focus.line_bytes_per_ms.filter(|&it| it > 0).map(|it| (site, it)), ..self }
+        let dice = &mut Dice::new(self.seed, "line");
+        let site = dice.below(3) as u16;
+        let drawn = (dice.percent(10) && focus.is_free()).then(|| dice.pick(&LINE_BYTES_PER_MS));
+        Self { line: focus.line_bytes_per_ms.or(drawn).filter(|&it| it > 0).map(|it| (site, it)), ..self }
     }
 
     /// So have the sets of archives, and their faults. Any set but the first may have one archive alone.
@@ -495,6 +523,11 @@ impl Plan {
             self.network = Arc::new(Network { slot_ms: 1000, delay_ms, ..Network::clone(&self.network) });
         }
         Self { faults: faults.unwrap_or(self.faults), changes: changes.unwrap_or(self.changes), ..self }
+    }
+
+    /// Promise 5. A single may have to wait for a cut, so a slot of over a second adds the difference.
+    pub(crate) fn single_within_ms(&self) -> u64 {
+        1000 + self.network.slot_ms.max(1000)
     }
 
     /// Whether no machine fails. A ledger may be slow.

@@ -151,7 +151,12 @@ impl WrongClocks {
     }
 
     /// Whether enough witnesses of its home were past the expiry of `id`, during a call or at its home's founding.
-    fn has_expired_by_witnesses(&self, world: &World, id: &BundleId, call_ms: &Range<u64>) -> bool {
+    pub(crate) fn has_expired_by_witnesses(
+        &self,
+        world: &World,
+        id: &BundleId,
+        call_ms: &Range<u64>,
+    ) -> bool {
         let answered_ms = EPOCH_MS + call_ms.end;
         let is_of_home = |it: &WrongTime| world.network.home(id) == Some(it.group);
         let has_run_through = |it: &WrongTime| {

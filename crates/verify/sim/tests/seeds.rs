@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt::Debug, thread};
 use clap::{Args, Command, FromArgMatches, ValueEnum};
 use sb_host::Point;
 use sb_protocol::{Reason, format::Format};
-use sb_sim::{Change, Ending, FaultKind, Focus, LiarRole, Lie, StoreFault, Tally, run, run_many};
+use sb_sim::{Change, Ending, FaultKind, Focus, LiarRole, Lie, StoreFault, Story, Tally, run, run_many};
 
 /// Runs `seeds`, all of which must pass.
 fn pass(seeds: impl Iterator<Item = u64> + Send, focus: &Focus) -> Tally {
@@ -162,17 +162,24 @@ fn the_seeds_that_ever_failed_pass() {
     for fault_kinds in FaultKind::CutLeader as usize..FaultKind::value_variants().len() {
         pass(seeds.iter().copied(), &Focus { fault_kinds: Some(fault_kinds), ..Focus::default() });
     }
-    pass(seeds.into_iter(), &focus_of([]));
+    pass(seeds.iter().copied(), &focus_of([]));
+    // Half of them draw several builder groups, and so no rounds.
+    pass(seeds.into_iter(), &focus_of(["--round-ms", "40"]));
 }
 
 #[test]
 fn the_seeds_that_ever_failed_with_options_pass() {
     thread::scope(|scope| {
         for (seeds, options) in failed_seeds().filter(|it| !it.1.is_empty()) {
-            // One that was found without rounds gets none.
-            let focus = focus_of(options);
-            let focus = Focus { round_ms: focus.round_ms.or(Some(0)), ..focus };
-            scope.spawn(move || pass(seeds.into_iter(), &focus));
+            // Most were found without rounds, but their bugs must not return with them either.
+            let focus = focus_of(options.iter().copied());
+            for round_ms in focus.round_ms.map_or(vec![0, Story::ROUND_MS], |it| vec![it]) {
+                let (seeds, focus) = (seeds.clone(), Focus { round_ms: Some(round_ms), ..focus.clone() });
+                // A failure names its thread, and so the options with which to replay it.
+                let named = thread::Builder::new()
+                    .name(format!("{}, with rounds of {round_ms} ms", options.join(" ")));
+                named.spawn_scoped(scope, move || pass(seeds.into_iter(), &focus)).unwrap();
+            }
         }
     });
 }

@@ -8,7 +8,7 @@ use std::{
 
 use sb_group::{Request, Response, Trouble};
 use sb_host::{HistoryObject, HistoryStore};
-use sb_protocol::{Decision, Hasher, LinkAt, Name, Veto, Vote};
+use sb_protocol::{Decision, Hasher, LinkAt, Name, Network, Veto, Vote};
 
 use crate::stage::{BUILDER, LEDGERS, NETWORK, Stage, key};
 
@@ -290,9 +290,9 @@ fn an_open_link_is_kept_though_the_ledger_never_reaches_its_height() {
 }
 
 /// It puts the same bundles off in every link, so that the test need not sign a million.
-fn hide_the_blocks_of_links_with(bundles: usize) {
-    // Rounds would soon leave such a ledger out, so its links would be small.
-    let ([a, b, c], mut stage) = (LEDGERS, Stage::start_without_rounds_with(|it| it.retention_s = Some(2)));
+fn hide_the_blocks_of_links_with(bundles: usize, has_rounds: bool) {
+    let start = if has_rounds { Stage::start_with } else { Stage::start_without_rounds_with };
+    let ([a, b, c], mut stage) = (LEDGERS, start(|it: &mut Network| it.retention_s = Some(2)));
     stage.ledger(c).pulse_lie = Box::new(|pulse| pulse.height = 0);
     stage.ledger(c).lie = Box::new(move |request, response| {
         if let (Request::Offer { number, base, .. }, Response::Vote { vote, covers }) = (request, response) {
@@ -319,14 +319,20 @@ fn hide_the_blocks_of_links_with(bundles: usize) {
 
 #[test]
 fn a_ledger_that_takes_very_large_links_and_never_shows_their_blocks_keeps_only_its_own_from_being_pruned() {
-    hide_the_blocks_of_links_with(16_000);
+    hide_the_blocks_of_links_with(16_000, false);
+}
+
+/// Rounds soon leave such a ledger out, so its links are small.
+#[test]
+fn with_rounds_a_ledger_that_hides_the_blocks_of_a_flood_keeps_only_its_own_from_being_pruned() {
+    hide_the_blocks_of_links_with(100_000, true);
 }
 
 // Known issue: a ledger that lies can fill the room for links before it is seen to be late.
 #[test]
 #[should_panic(expected = "the others' link is still kept")]
 fn a_ledger_that_hides_the_blocks_of_the_largest_links_keeps_only_its_own_from_being_pruned() {
-    hide_the_blocks_of_links_with(100_000);
+    hide_the_blocks_of_links_with(100_000, false);
 }
 
 #[derive(Default)]

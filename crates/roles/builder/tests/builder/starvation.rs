@@ -21,9 +21,9 @@ fn a_slow_ledgers_bundles_do_not_fill_anothers_cap_for_good() {
     assert!(stage.waits_ms(id) < 3000);
 }
 
-#[test]
-fn held_bundles_do_not_fill_the_draft_for_good() {
-    let ([a, b, held], mut stage) = (LEDGERS, Stage::start_without_rounds());
+/// How long a bundle waits behind more held ones than its ledger's cap.
+fn wait_behind_held_bundles_ms(mut stage: Stage) -> u64 {
+    let [a, b, held] = LEDGERS;
     // Links that are decided late bring the ledgers' caps down to the least.
     for _ in 0..8 {
         stage.save([a, b]).unwrap();
@@ -34,8 +34,19 @@ fn held_bundles_do_not_fill_the_draft_for_good() {
     stage.ledger(held).is_held = true;
     assert!(stage.save_many([a, held], 8192).iter().all(Result::is_ok));
     let id = stage.save([a, b]).unwrap();
-    let waited_ms = stage.waits_ms(id);
+    stage.waits_ms(id)
+}
+
+#[test]
+fn held_bundles_do_not_fill_the_draft_for_good() {
+    let waited_ms = wait_behind_held_bundles_ms(Stage::start_without_rounds());
     assert!((1000..4000).contains(&waited_ms), "it is kept out at first, and then lands: {waited_ms} ms");
+}
+
+#[test]
+fn held_bundles_keep_no_other_out_of_its_slots_rounds() {
+    let waited_ms = wait_behind_held_bundles_ms(Stage::start_with_rounds());
+    assert!(waited_ms < 600, "{waited_ms} ms");
 }
 
 #[test]

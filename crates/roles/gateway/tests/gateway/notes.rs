@@ -135,6 +135,27 @@ fn an_answer_that_waits_for_its_note_is_told_once_the_archives_have_it() {
     assert!(!stage.status().is_disk_stuck);
 }
 
+#[test]
+fn an_outcome_whose_archived_mark_covers_a_waiting_answer_does_not_overtake_that() {
+    let (mut stage, id) = (without_archives(), id_of(&payment(1)));
+    let feed = stage.open_feed(5);
+    stage.is_disk_hung = true;
+    let sending = stage.send([payment(1)], Some(5));
+    let asked = stage.asked(MONEY);
+    stage.judge(&asked, &Ok(PENDING));
+    stage.stamp(MONEY).mark = Some(archived(21));
+    stage.notify(MONEY, vec![(id, APPLIED)]);
+    for _ in 0..600 {
+        if stage.answer(&sending).is_some() {
+            stage.pass(1);
+            return assert_eq!(stage.told(), [(feed, id, APPLIED)]);
+        }
+        assert_eq!(stage.told(), [], "the outcome has overtaken the answer");
+        stage.pass(1);
+    }
+    panic!("the answer still waits for a note that it does not need");
+}
+
 /// A new segment costs three more fsyncs.
 #[test]
 fn notes_go_on_in_one_segment_while_the_archives_follow_closely() {

@@ -33,7 +33,7 @@ fn a_seller_cannot_accept_an_empty_name() {
 
 #[test]
 fn a_single_from_before_a_stricter_rule_is_not_refused_when_it_is_sent_again() {
-    let mut net = Net::start();
+    let mut net = Net::start_in(Format::OLDEST_RUN, network(), &Rulebook::standard());
     let [old, new] = [1, 2].map(|amount| net.sign(&ALICE, pay(&ALICE, amount)));
     assert!(net.save(&old).is_ok());
     net.next_block();

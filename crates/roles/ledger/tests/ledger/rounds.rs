@@ -430,6 +430,19 @@ fn a_new_leader_fixes_an_own_section_that_it_finds_open() {
 }
 
 #[test]
+fn a_deferred_single_that_has_expired_by_a_step_of_the_clocks_does_not_land_in_the_old_block() {
+    let (mut net, round, [alices, _]) = cut_with_round_open();
+    let decision = round.certificate(CASH, &[Void]);
+    // A running replica would take the step only 20 s later.
+    net.node(CASH).move_clock(25_000);
+    net.restart(CASH);
+    net.send(BUILDER, CASH, Request::Settle(decision));
+    net.wait_ms(2000);
+    assert_eq!(net.chain(CASH).keys_held(), 0);
+    assert!(!matches!(net.status(&alices), Status::Applied { .. }));
+}
+
+#[test]
 fn a_deferred_single_that_has_expired_during_an_outage_does_not_land_in_the_old_block() {
     let (mut net, round, [alices, _]) = cut_with_round_open();
     let decision = round.certificate(CASH, &[Void]);

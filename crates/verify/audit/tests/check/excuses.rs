@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sb_audit::{Answer, Promise, Seen, Sighting, Verdict, WrongTime};
-use sb_protocol::{Failure, Header, Name, Reason, Status, Step, action};
+use sb_protocol::{Departure, Failure, Header, Name, Reason, Refusal, Status, Step, action};
 
 use crate::{
     honest::{held, history},
@@ -34,6 +34,22 @@ fn a_liar_is_taken_at_its_word_only_about_its_own_steps() {
     for reason in [Reason::Expired, Reason::Cancelled, Reason::Held, Reason::TooBusy] {
         assert!(!passes(TICKETS, Failure::at(2, TICKETS, reason)), "{reason:?} is the builder's to decide");
     }
+}
+
+#[test]
+fn a_ledger_refuses_as_closed_only_once_its_closing_has_begun() {
+    let passes = |closing_ms| {
+        let mut story = Story::new();
+        story.send(
+            5000,
+            vec![pay(Ann, Bob, 1)],
+            Answer::Refused(Refusal::LedgerClosed { step: 1, ledger: PAY }),
+        );
+        Arc::make_mut(&mut story.setting.network).departures.0.insert(PAY, Departure::Closed);
+        story.setting.allowances.closings_ms.insert(PAY, time_ms(closing_ms));
+        keeps(Promise::HonestFailure, &story.verdict())
+    };
+    assert_eq!([4000, 6000].map(passes), [true, false]);
 }
 
 /// Has the payments ledger a day ahead until its time goes back at the block at `HEIGHT`.

@@ -18,6 +18,9 @@ use crate::{
     stock::Receipt,
 };
 
+/// A failure keeps only the start of its revert data, as `docs/internals/evm.md` says.
+const REVERT_BYTES_KEPT: usize = 256;
+
 /// How often each thing has happened. It shows that histories reach what they are meant to test.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Tally(pub BTreeMap<&'static str, u64>);
@@ -96,6 +99,11 @@ impl History {
     /// The raw steps that can never land, since they have reverted.
     pub fn reverted(&self) -> &[Step] {
         &self.reverted
+    }
+
+    /// The last raw step that has surely failed for another reason, and so can never land either.
+    pub fn last_failed(&self) -> Option<&Step> {
+        self.failed.last().map(|(step, _)| step)
     }
 
     /// The format that the ledger's log has come to.
@@ -206,8 +214,9 @@ impl History {
                     Fault::NotIssuer => Some(Bytes::new()),
                     _ => None,
                 };
-                Breach::WrongFailure
-                    .unless(failures[0].step == rejection.step && failures[0].revert_data == data)
+                let kept =
+                    failures[0].revert_data.as_ref().map(|it| it.slice(..it.len().min(REVERT_BYTES_KEPT)));
+                Breach::WrongFailure.unless(failures[0].step == rejection.step && kept == data)
             }
             // Stock revm knows nothing of fuel.
             _ => {

@@ -12,6 +12,13 @@ fn a_seed_gives_the_same_history_each_time() {
     assert_eq!(run(0..50), run(0..50));
 }
 
+#[test]
+fn histories_pass_whose_revert_data_is_longer_than_a_failure_keeps() {
+    for seed in [26_599, 2_007_175, 2_036_083, 2_153_782, 2_291_245] {
+        run(seed..seed + 1);
+    }
+}
+
 mod slow {
     #[test]
     fn random_histories_agree_with_stock_revm() {
@@ -34,6 +41,7 @@ mod slow {
             "parts held that expect a log",
             "logs that are missing",
             "raw transactions refused for an earlier revert",
+            "raw transactions refused for an earlier failure",
             "calls that find no contract",
         ] {
             assert!(tally.0[event] >= 50, "too few {event}: {tally:?}");

@@ -183,8 +183,8 @@ fn setting(
     let allowances = Allowances {
         client_clocks_ms: if share.count > 1 { clock_error_ms } else { 0 },
         group_clocks_ms: GROUP_CLOCK_ERROR_MS + clock_error_ms + network.delay_ms,
-        // A gateway does not tell its clients which formats the network has used.
-        before_format_11: true,
+        // A gateway does not tell its clients whether the network was founded by the last release, in format 11.
+        before_format_11: false,
         before_format_12: true,
         has_rounds: scenario.network.has_rounds(),
         ..Allowances::default()

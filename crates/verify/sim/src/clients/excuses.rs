@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use sb_protocol::{BundleId, Network, NodeId};
 
 use super::{Clients, Errand, Transaction};
-use crate::{monitor::SINGLE_WITHIN_MS, world::World};
+use crate::world::World;
 
 /// Faulty gateways that took no longer than this in all have answered promptly, and excuse nothing.
 const PROMPT_MS: u64 = 100;
@@ -32,7 +32,8 @@ impl Hindrance {
 impl Clients {
     /// Counts this millisecond for each single, or probe, that is hindered in it.
     pub(super) fn note_hindrances(&mut self, world: &World) {
-        let (gateways, oldest_ms) = (&world.network.gateways, world.now_ms.saturating_sub(SINGLE_WITHIN_MS));
+        let (gateways, oldest_ms) =
+            (&world.network.gateways, world.now_ms.saturating_sub(world.plan.single_within_ms()));
         let is_informed = |gateway| world.node(NodeId::gateway(gateway)).is_informed;
         if gateways.iter().all(|&gateway| is_sound_since(world, gateway, oldest_ms) && is_informed(gateway)) {
             return;

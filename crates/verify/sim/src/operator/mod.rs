@@ -322,6 +322,7 @@ impl Operator {
             }
             Change::Leave => {
                 (self.fetched_height, self.is_recalled, self.idle) = (0, false, None);
+                world.closings_ms.insert(group, EPOCH_MS + world.now_ms);
                 world.revise(|network| _ = network.departures.0.insert(group, Departure::Closed));
                 tasks.insert(0, Task::SeeOff(group));
             }

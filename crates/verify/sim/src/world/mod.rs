@@ -97,6 +97,8 @@ pub(crate) struct World {
     pub(crate) retention_raised_ms: Option<u64>,
     /// When every group had committed each ledger that was added, or `u64::MAX` until then.
     pub(crate) ledgers_added_ms: BTreeMap<Name, u64>,
+    /// When the operator began to close each ledger that it has, by the clients' clock.
+    pub(crate) closings_ms: BTreeMap<Name, u64>,
     /// Closed ledgers that only seal empty blocks any more. Nobody can fetch the very last of those.
     pub(crate) spent_ledgers: Vec<Name>,
     /// Machines that stay down whatever the faults do.
@@ -173,6 +175,7 @@ impl World {
             has_had_rounds: false,
             retention_raised_ms: None,
             ledgers_added_ms: BTreeMap::new(),
+            closings_ms: BTreeMap::new(),
             spent_ledgers: Vec::new(),
             switched_off: BTreeSet::new(),
             news: Vec::new(),

@@ -6,7 +6,7 @@ use sb_host::Point;
 use sb_protocol::{BundleId, Name, SignedBundle, Step};
 use sb_sim::Story;
 
-use crate::{CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, genesis, is_offer};
+use crate::{CASH, FEES, SHOP, THREE_LEDGERS, TICKETS, buy_seats, chance::tell_each, genesis, is_offer};
 
 const TRADERS: u64 = 30;
 const BALANCE: u64 = 100;
@@ -119,7 +119,8 @@ fn a_bundle_without_the_money_does_not_wait_for_good_on_a_lender_that_never_land
 }
 
 /// Only the buyer's bundle has a part on the late ledger, and it lands once that has missed so many `slots`.
-fn assert_a_chain_outlasts_a_late_ledger(slots: usize, mut story: Story) {
+fn assert_a_chain_outlasts_a_late_ledger(slots: usize) {
+    let mut story = start();
     let bundles = relay(&mut story, Some(10));
     let ids = send_in_order(&mut story, &bundles);
     lose_offers_to(&mut story, TICKETS);
@@ -133,17 +134,6 @@ fn assert_a_chain_outlasts_a_late_ledger(slots: usize, mut story: Story) {
 }
 
 #[test]
-fn a_chain_outlasts_a_ledger_that_is_late_for_two_slots() {
-    assert_a_chain_outlasts_a_late_ledger(2, start());
-}
-
-#[test]
-fn without_rounds_a_chain_outlasts_a_ledger_that_is_late_for_four_slots() {
-    let story = Story::start_without_rounds(0, Story::network(&THREE_LEDGERS), genesis(TRADERS + 1, BALANCE));
-    assert_a_chain_outlasts_a_late_ledger(4, story);
-}
-
-#[test]
-fn a_chain_outlasts_a_ledger_that_is_late_for_twelve_slots() {
-    assert_a_chain_outlasts_a_late_ledger(12, start());
+fn a_chain_outlasts_a_ledger_that_is_late_for_up_to_twelve_slots() {
+    tell_each(2..=12, assert_a_chain_outlasts_a_late_ledger);
 }

@@ -391,6 +391,55 @@ fn a_ledger_takes_good_singles_though_the_builder_group_lies_that_the_gateways_a
     assert!(story.send(&single).is_ok(), "a good single is refused");
 }
 
+/// A single with 4 s to live waits for its cut. Just for that cut, a lying builder group bears out gateways that are ahead.
+fn overtake_a_single_by_a_lie() -> (Story, BundleId) {
+    let mut story = three_ledgers();
+    story.have_singles_wait_for_the_cut();
+    story.members(NodeId::GATEWAYS).into_iter().for_each(|id| story.move_clock(id, 8000));
+    story.wait_ms(25_000);
+    let (liar, leader) = (story.leader(BUILDER), story.leader(CASH));
+    story.wait_until_slot_age(500);
+    let single = pay_on(&mut story, &[CASH], 4);
+    let id = story.send(&single).unwrap();
+    story.wait_until_slot_age(990);
+    story.lose(|_, from, _, message| {
+        from.group == BUILDER
+            && matches!(message, Some(Message::Time { reading, .. }) if reading.time_ms < u64::MAX)
+    });
+    let reading = TimeReading { time_ms: u64::MAX, believed_ms: u64::MAX };
+    story.forge(liar, leader, &Message::Time { reading, pass_on: true });
+    story.wait_until_slot_age(100);
+    story.heal();
+    story.wait_until_slot_age(500);
+    story.wait_ms(1000);
+    (story, id)
+}
+
+// Known issue 18: what has once expired by the witnesses never runs, even if they take that time back.
+#[test]
+#[should_panic(expected = "it is pending after 2 s")]
+fn a_single_is_final_within_2_s_though_a_lie_about_the_time_came_at_its_cut() {
+    let (mut story, id) = overtake_a_single_by_a_lie();
+    assert!(story.status(id).is_final(), "it is pending after 2 s");
+}
+
+#[test]
+fn a_single_that_a_lie_about_the_time_has_overtaken_is_final_within_2_s_of_its_expiry() {
+    let (mut story, id) = overtake_a_single_by_a_lie();
+    // It was sent 2 s ago, with 4 s to live at most.
+    story.wait_ms(4000);
+    assert!(story.status(id).is_final());
+}
+
+// Known issue 18. It sees the same when it has come back an hour behind together with the ledgers.
+#[test]
+#[should_panic(expected = "a good bundle is refused")]
+fn a_builder_group_takes_good_bundles_though_the_gateways_and_the_archives_have_always_been_ahead() {
+    let mut story = founded_ahead(&[NodeId::GATEWAYS, Story::ARCHIVES]);
+    let bundle = pay_on(&mut story, &[CASH, FEES], 60);
+    assert_ne!(story.send(&bundle), Err(CLOCKS_DISAGREE.into()), "a good bundle is refused");
+}
+
 /// The ledger is off for 90 s, and so is the builder group. The gateways run on, with right clocks.
 fn come_back_behind_without(down: &[Name]) {
     let mut story = three_ledgers();

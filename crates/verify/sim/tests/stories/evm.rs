@@ -262,10 +262,9 @@ fn bundles_that_another_ledger_keeps_out_do_not_stand_in_the_way_for_ever() {
     assert_eq!(story.tally(&stuck), [("reverted", 2)].into());
 }
 
-#[test]
-fn a_crowd_of_parts_that_wait_for_each_other_takes_no_checks_time_from_a_new_bundle() {
-    let mut story = Story::start_without_rounds(0, Network { slot_ms: 200, ..network() }, genesis(2, 5));
-    let nuisance = deploy_nuisance(&mut story, TICKETS);
+/// Of these, no two can be open at once.
+fn send_a_crowd(story: &mut Story) -> Vec<BundleId> {
+    let nuisance = deploy_nuisance(story, TICKETS);
     let steps = vec![
         Step::call(CASH, address(0), SHOP, Vec::new()),
         Step::call(TICKETS, address(0), nuisance, vec![1]),
@@ -273,6 +272,25 @@ fn a_crowd_of_parts_that_wait_for_each_other_takes_no_checks_time_from_a_new_bun
     let crowd = Vec::from_iter((0..1500).map(|_| story.sign(&Story::user(0), 60, steps.clone())));
     let crowd = story.send_all(&crowd);
     story.wait_ms(1500);
+    crowd
+}
+
+#[test]
+fn a_crowd_of_parts_that_wait_for_each_other_keeps_no_new_bundle_out_of_the_rounds() {
+    let mut story = Story::start_with_rounds(0, network(), genesis(2, 5), Story::ROUND_MS);
+    let crowd = send_a_crowd(&mut story);
+    let leader = story.leader(TICKETS);
+    story.make_leader(NodeId { number: (leader.number + 1) % 3, ..leader });
+    let ids = send_checkouts(&mut story, 1..2, FEES);
+    story.wait_ms(600);
+    assert_eq!(story.tally(&ids), [("applied", 1)].into());
+    assert!(story.tally(&crowd)["pending"] > 1300, "the story needs them to land one in a round");
+}
+
+#[test]
+fn a_crowd_of_parts_that_wait_for_each_other_takes_no_checks_time_from_a_new_bundle() {
+    let mut story = Story::start_without_rounds(0, Network { slot_ms: 200, ..network() }, genesis(2, 5));
+    let crowd = send_a_crowd(&mut story);
     // Simulated checks take no time. A new leader has yet to learn that, and runs only 375 of these.
     let leader = story.leader(TICKETS);
     story.wait_for_step(Point::AfterSettle);

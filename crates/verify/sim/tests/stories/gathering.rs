@@ -49,7 +49,7 @@ fn watch_calls_to_cash(story: &mut Story) -> Rc<RefCell<Seen>> {
 #[test]
 fn a_ledger_gets_few_calls_and_every_staged_bundle_has_its_hints() {
     let network = Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]);
-    let mut story = Story::start_without_rounds(0, network.clone(), Story::genesis(2, 10_000));
+    let mut story = Story::start(0, network.clone(), Story::genesis(2, 10_000));
     story.wait_ms(2000);
     let seen = watch_calls_to_cash(&mut story);
     let (alice, mut ids) = (Story::user(1), Vec::new());
@@ -68,7 +68,12 @@ fn a_ledger_gets_few_calls_and_every_staged_bundle_has_its_hints() {
     let Seen { stage_calls, save_calls, staged, without_true_hints } = *seen.borrow();
     assert_eq!((staged, without_true_hints), (1000, 0));
     // A call every 16 ms, and more near each slot's end, would make about 160 of each.
-    assert!(stage_calls <= 70 && save_calls <= 80, "{stage_calls} calls to stage, and {save_calls} to save");
+    // With rounds, each of those has a call too.
+    let most_to_stage = 70 + if story.has_rounds() { 2000 / Story::ROUND_MS as usize + 10 } else { 0 };
+    assert!(
+        stage_calls <= most_to_stage && save_calls <= 80,
+        "{stage_calls} calls to stage, and {save_calls} to save"
+    );
 }
 
 #[test]

@@ -8,13 +8,13 @@ use sb_sim::Story;
 use crate::{
     BUILDER, CASH, FEES, THREE_LEDGERS, TICKETS, is_certificate, is_offer,
     machines::boot,
-    purchases::{buy, ending, pay_twice, start_without_rounds},
+    purchases::{buy, ending, pay_twice, start},
 };
 
 /// `CASH` settles a purchase by an instalment, which `TICKETS` does not get, while a bundle with `FEES` waits for
 /// a vote. `TICKETS` goes down, and the builder group restarts on its own disks. Also returns an earlier backup.
 fn restart_after_an_instalment() -> (Story, BundleId, u64, MemoryDisk) {
-    let (mut story, _) = start_without_rounds(Story::network(&THREE_LEDGERS));
+    let (mut story, _) = start(Story::network(&THREE_LEDGERS));
     let builders = story.members(BUILDER);
     let backup = story.back_up(builders[0]);
     let (id, payments) = (buy(&mut story, 1), pay_twice(&mut story, 2));

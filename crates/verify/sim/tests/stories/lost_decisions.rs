@@ -17,7 +17,7 @@ fn override_after_an_instalment(
     is_cast: bool,
     carols: Option<Vec<Step>>,
 ) -> (Story, [BundleId; 2]) {
-    let mut story = Story::start_without_rounds(0, network, genesis(4, 100));
+    let mut story = Story::start(0, network, genesis(4, 100));
     let (alice, bob, leader) = (Story::user(1), Story::user(2), story.leader(BUILDER));
     let mut lost = story.members(BUILDER);
     let survivor = lost.remove(lost.iter().position(|&id| id != leader).unwrap());
@@ -27,6 +27,7 @@ fn override_after_an_instalment(
     let mut bundles = vec![purchase, payments];
     bundles.extend(carols.map(|steps| story.sign(&Story::user(3), 300, steps)));
     story.wait_until_slot_age(500);
+    story.close_slot();
     let ids = story.send_all(&bundles)[..2].try_into().unwrap();
 
     let mut is_offered = false;

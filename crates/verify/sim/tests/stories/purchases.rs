@@ -15,14 +15,7 @@ use crate::{
 
 /// A story of three ledgers, and a follower of its builder group.
 pub(crate) fn start(network: Network) -> (Story, NodeId) {
-    set_the_scene(Story::start(0, network, genesis(8, 100)))
-}
-
-pub(crate) fn start_without_rounds(network: Network) -> (Story, NodeId) {
-    set_the_scene(Story::start_without_rounds(0, network, genesis(8, 100)))
-}
-
-fn set_the_scene(mut story: Story) -> (Story, NodeId) {
+    let mut story = Story::start(0, network, genesis(8, 100));
     let follower = follower(&mut story, BUILDER);
     story.wait_until_slot_age(500);
     story.close_slot();

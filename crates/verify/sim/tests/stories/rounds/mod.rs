@@ -9,6 +9,7 @@ mod late_messages;
 mod overlaps;
 mod steps;
 mod stragglers;
+mod struck_singles;
 mod waits;
 mod writers;
 
