@@ -17,6 +17,10 @@ use crate::holdings::{REDEEMED, is_covered};
 use crate::opening::{Opening, count};
 use crate::{coverage, feed, replay, sales, seats, tokens};
 
+/// Anyone can give an account things. So it is told of so many holdings on one built-in ledger at most, and so many seats.
+const MAX_HOLDINGS: usize = 10_000;
+const MAX_SEATS: usize = 200_000;
+
 pub(crate) struct Snapshot<'a> {
     database: &'a Connection,
     opening: &'a Opening,
@@ -91,11 +95,21 @@ impl<'a> Snapshot<'a> {
 
         amounts.retain(|[ledger, ..], _| !self.left_out.contains_key(ledger));
 
-        let mut holdings = Vec::new();
+        let (mut holdings, mut rooms) = (Vec::new(), BTreeMap::new());
         for ([ledger, kind, asset], amount) in amounts.into_iter().filter(|&(_, amount)| amount > 0) {
-            let seats = seats::of_owner(self.database, account, ledger, asset, MAX_AMOUNT)?;
+            let (holdings_left, seats_left) = rooms.entry(ledger).or_insert((MAX_HOLDINGS, MAX_SEATS));
+            if *holdings_left == 0 {
+                not_covered.push(ledger);
+                continue;
+            }
+            let mut seats = seats::of_owner(self.database, account, ledger, asset, *seats_left as u64 + 1)?;
+            if seats.len() > *seats_left {
+                seats.pop();
+                not_covered.push(ledger);
+            }
             let of_kind = seats.into_iter().filter(|&(_, is_redeemed)| is_redeemed == (kind == REDEEMED));
-            let seats = of_kind.map(|(seat, _)| seat).collect();
+            let seats = Vec::from_iter(of_kind.map(|(seat, _)| seat));
+            (*holdings_left, *seats_left) = (*holdings_left - 1, *seats_left - seats.len());
             holdings.push(Holding { ledger, kind, asset, amount, seats });
         }
         let mut all = Holdings { holdings, tokens: Vec::new(), not_covered };

@@ -63,7 +63,7 @@ pub struct Answer<T> {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Disk {
-    /// The size of the database.
+    /// The size of the database, with its write-ahead log.
     pub used_bytes: u64,
     /// What is free on its disk.
     pub free_bytes: u64,
@@ -103,7 +103,8 @@ pub struct Holdings {
     /// What it has on EVM ledgers besides their money and their ether.
     pub tokens: Vec<Tokens>,
     /// The ledgers on which it may own more: those of a team's own kind, EVM ledgers with a genesis of their own, and
-    /// those that have left, or whose logs the index has not counted in full. There it may own less too.
+    /// those that have left, that have more for it than an answer lists, or whose logs the index has not counted in full.
+    /// There it may own less too.
     pub not_covered: Vec<Name>,
 }
 
@@ -118,7 +119,7 @@ pub struct Tokens {
     pub event: Option<Name>,
     /// How many, in decimal.
     pub amount: String,
-    /// The lowest 500 ids, in decimal, unless they are ERC-20 tokens.
+    /// The lowest 500 ids, in decimal, unless they are ERC-20 tokens. There may be fewer if the ledger is not covered.
     pub ids: Vec<String>,
     /// How many of each of those, if they are ERC-1155 or ERC-6909 tokens.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -264,7 +265,7 @@ pub struct Takings {
     pub money: Name,
     /// The seats that were bought, those that were refunded later included.
     pub sold: u64,
-    /// What was paid for them. Money that an account pays to itself does not count.
+    /// What was paid for them, and for seats that the organizer has handed out in another way. Money that an account pays to itself does not count.
     pub paid: u64,
     /// The seats that came back for a payment, whatever they had cost.
     pub refunded: u64,

@@ -3,13 +3,13 @@
 use sb_protocol::{Block, Name, Network};
 
 use crate::api::{Alarm, Split};
-use crate::standards::Transfer;
+use crate::transfers::Effects;
 
 pub(crate) enum Event {
     /// With `has_more`, its ledger has sealed a later one.
     Block {
         block: Box<Block>,
-        transfers: Vec<Transfer>,
+        effects: Effects,
         has_more: bool,
     },
     /// A block that has been read, and is not stored so far, is no longer as it was.

@@ -26,7 +26,9 @@ mod follower;
 mod history;
 mod holdings;
 mod inquiry;
+mod late;
 mod leavers;
+mod log;
 mod monitor;
 mod opening;
 mod order;
@@ -100,6 +102,7 @@ impl Indexer {
         let database_file = file_at(&path).with_context(about)?;
         let shared = Arc::new(Shared {
             database: path,
+            gate: log::Gate::default(),
             client: Client::new(&gateways).with_patience(PATIENCE),
             gateways,
             opening: Opening::new(genesis, files.clone()),

@@ -158,19 +158,27 @@ fn corrections<'a>(
             }
             _ => {}
         }
-        // Where seats go back to the organizer, whatever else passes between the two counts too, if the event takes such money.
-        let (holder, organizer) = match sale.action {
-            REFUND_TICKET if !unnamed.is_empty() => (sale.to, sale.from),
-            RETURN_TICKET if !unnamed.is_empty() => (sale.from, organizer_of(sale)?),
-            GIVE_TICKET if !unnamed.is_empty() && organizer_of(sale)? == sale.to => (sale.from, sale.to),
+        // Where seats go back to the organizer, or leave it with no payment named, whatever else passes between the two
+        // counts too, if the event takes such money.
+        let (holder, organizer, is_sale) = match sale.action {
+            _ if unnamed.is_empty() => continue,
+            REFUND_TICKET => (sale.to, sale.from, false),
+            RETURN_TICKET => (sale.from, organizer_of(sale)?, false),
+            GIVE_TICKET if organizer_of(sale)? == sale.to => (sale.from, sale.to, false),
+            GIVE_TICKET | SELL_TICKET if payment.is_none() && organizer_of(sale)? == sale.from => {
+                (sale.to, sale.from, true)
+            }
             _ => continue,
         };
         let terms = terms_of(sale)?;
         let is_money = |transfer: &Step| terms.accepts.iter().any(|&it| transfer.ledger.is_in_family(it));
-        for (parties, sign) in [((organizer, holder), 1), ((holder, organizer), -1)] {
+        let from_holder = if is_sale { (1, 0) } else { (0, -1) };
+        for (parties, (paid, paid_back)) in
+            [((organizer, holder), (0, 1)), ((holder, organizer), from_holder)]
+        {
             unnamed
                 .extract_if(.., |it| (it.from, it.to) == parties && is_money(it))
-                .for_each(|it| correct(it, 0, sign));
+                .for_each(|it| correct(it, paid, paid_back));
         }
     }
     Ok(found)

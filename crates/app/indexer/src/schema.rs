@@ -8,7 +8,7 @@ use sb_protocol::{Genesis, Hasher, Network, wire};
 
 use crate::database::{LISTS, STATE, execute, list_ledgers, next_position, rows, value};
 use crate::rewind::{self, Mark};
-use crate::{coverage, feed, sales};
+use crate::{coverage, feed, log, sales};
 
 const SCHEMA: &str = include_str!("schema.sql");
 const VERSION: u32 = 2;
@@ -16,11 +16,10 @@ const VERSION: u32 = 2;
 const VERSION_WITH_GAPS: u32 = 3;
 
 /// A cut is on disk before a reader sees it: one that is read again after a power cut could list its bundles in another
-/// order, and the feed's cursors would then be refused. The cache has 256 MiB, and
-/// the log is folded into the file at about that size, so that a page which changes often is copied once.
+/// order, and the feed's cursors would then be refused. The cache has 256 MiB. The writer folds the [`log`] itself.
 /// Without recursive triggers, a row that `REPLACE` removes could not be put back.
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA recursive_triggers = ON;
-    PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 65536;";
+    PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 0;";
 
 /// Opens or makes the database, for its one writer.
 pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<Connection> {
@@ -47,6 +46,7 @@ pub(crate) fn open(path: &Path, network: &Network, genesis: &Genesis) -> Result<
 fn connect(path: &Path) -> Result<Connection> {
     let connection = Connection::open(path)?;
     connection.execute_batch(SETTINGS)?;
+    connection.pragma_update(None, "journal_size_limit", log::MAX_BYTES)?;
     connection.set_prepared_statement_cache_capacity(64);
     // The index's directory may be the only one that can be written, or that has room. This holds for the whole process.
     if let Some(directory) = path::absolute(path)?.parent().and_then(Path::to_str) {

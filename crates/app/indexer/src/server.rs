@@ -110,6 +110,7 @@ fn answer<Q: Question>(shared: &Shared, parameters: &str, read: Reader<Q>) -> Re
 
 /// What `read` finds, and how the index stands at that moment.
 fn observe<T>(shared: &Shared, read: impl FnOnce(&Snapshot) -> Result<T>) -> Result<Answer<T>> {
+    let _reading = shared.gate.enter();
     let mut connection = Connection::open_with_flags(&shared.database, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     let database = connection.transaction()?;
     let snapshot = Snapshot::new(&database, &shared.opening, shared.is_outdated.load(Relaxed))?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use sb_client::Client;
 use sb_protocol::{Name, Network};
 
+use crate::log::Gate;
 use crate::opening::{NetworkFiles, Opening};
 use crate::reserve::Reserve;
 
@@ -24,6 +25,7 @@ pub(crate) fn patience_after(failures: u32) -> Duration {
 
 pub(crate) struct Shared {
     pub(crate) database: PathBuf,
+    pub(crate) gate: Gate,
     pub(crate) client: Client,
     pub(crate) gateways: Vec<String>,
     pub(crate) files: Arc<dyn NetworkFiles>,

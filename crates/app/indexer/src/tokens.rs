@@ -5,7 +5,7 @@
 //! Releases before 0.4.0 read only `Transfer` logs, into `tokens`. The other standards go into `more_tokens`, which is true of
 //! a ledger only if every one of its blocks has been `counted` there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, Signed, U256, Uint};
 use anyhow::Result;
@@ -21,6 +21,9 @@ use crate::standards::{Token, Transfer};
 
 /// The most ids that are listed for one contract. Anyone can send an account tokens.
 const MAX_IDS: usize = 500;
+/// The most contracts that are listed for one ledger, and the ids of which they get equal shares. The shop's own come on top.
+const MAX_CONTRACTS: usize = 5_000;
+const MAX_IDS_OF_LEDGER: usize = 50_000;
 
 /// It holds any balance, and is below zero if a contract has handed out tokens with no log.
 type Change = Signed<320, 5>;
@@ -114,6 +117,8 @@ struct Sum {
     amount: Change,
     /// The lowest ids, and how many of each.
     ids: Vec<(Change, Change)>,
+    /// The most of those that it keeps.
+    max_ids: usize,
     has_editions: bool,
     /// Whether the logs cannot be the whole story.
     is_doubtful: bool,
@@ -146,12 +151,12 @@ impl Sum {
         }
         self.amount = self.amount.wrapping_add(level.wrapping_mul(end - first)).wrapping_add(change);
         let later = std::iter::successors(Some(first + Change::ONE), |&id| Some(id + Change::ONE));
-        let later = later.take_while(|&id| id < end && !level.is_zero()).take(MAX_IDS);
+        let later = later.take_while(|&id| id < end && !level.is_zero()).take(self.max_ids);
         for (id, count) in
             [(first, level.wrapping_add(change))].into_iter().chain(later.map(|id| (id, level)))
         {
             self.is_doubtful |= count.is_negative();
-            if count.is_positive() && self.ids.len() < MAX_IDS {
+            if count.is_positive() && self.ids.len() < self.max_ids {
                 self.ids.push((id, count));
             }
         }
@@ -167,25 +172,47 @@ pub(crate) fn list(
     account: Address,
     all: &mut Holdings,
 ) -> Result<()> {
-    let (money, mut sums) = (Owned::money(account), BTreeMap::<Address, Sum>::new());
-    let money_contract = has_money(ledger).then_some(Address(MONEY.into_array()));
-    if let Some(contract) = money_contract {
-        sums.entry(contract).or_default().amount =
-            widen(U256::from(opening.of(ledger, kind::PAYMENTS)?.amount(money)));
-    }
     let sql = "SELECT ledgers.hash = coalesce(counted.hash, zeroblob(32))
         FROM ledgers LEFT JOIN counted USING (ledger) WHERE ledger = ?";
     let is_counted = database::value(database, sql, [ledger.as_str()])? == Some(true);
-    let sql = "SELECT contract, id, NULL AS form, change FROM tokens WHERE (account, ledger) = (?1, ?2)
-        UNION ALL SELECT contract, id, form, change FROM more_tokens WHERE (account, ledger) = (?1, ?2) AND ?3
-        ORDER BY contract, id";
-    rows(database, sql, params![account.0, ledger.as_str(), is_counted], |row| {
-        let (id, change) = (row.get_ref("id")?.as_blob()?, decode(row.get_ref("change")?.as_blob()?));
-        sums.entry(Address(row.get("contract")?)).or_default().add(id, row.get("form")?, change);
-        Ok(())
-    })?;
-    sums.values_mut().for_each(|sum| sum.sum_up_below(widen(U256::MAX) + Change::ONE));
-    if !is_counted || sums.values().any(|sum| sum.is_doubtful || sum.amount.is_negative()) {
+    let sql = "SELECT contract FROM tokens WHERE (account, ledger) = (?1, ?2)
+        UNION SELECT contract FROM more_tokens WHERE (account, ledger) = (?1, ?2) AND ?3 ORDER BY contract LIMIT ?4";
+    let subject = params![account.0, ledger.as_str(), is_counted, MAX_CONTRACTS + 1];
+    let contracts = rows(database, sql, subject, |row| Ok(Address(row.get(0)?)))?;
+    let id_share = MAX_IDS.min(MAX_IDS_OF_LEDGER / contracts.len().max(1));
+    let (money, money_contract) =
+        (Owned::money(account), has_money(ledger).then_some(Address(MONEY.into_array())));
+    let events = BTreeMap::from_iter(
+        opening.genesis.events.iter().map(|it| (Address(tickets_address(it.name).into_array()), it.name)),
+    );
+    let of_shop = BTreeSet::from_iter(events.keys().copied().chain(money_contract));
+
+    let mut sums = BTreeMap::new();
+    let mut is_whole = is_counted && contracts.len() <= MAX_CONTRACTS;
+    for contract in BTreeSet::from_iter(contracts.into_iter().take(MAX_CONTRACTS).chain(of_shop.clone())) {
+        let share = if of_shop.contains(&contract) { MAX_IDS } else { id_share };
+        // One more shows whether its share has cut the list short.
+        let mut sum = Sum { max_ids: MAX_IDS.min(share + 1), ..Sum::default() };
+        if Some(contract) == money_contract {
+            sum.amount = widen(U256::from(opening.of(ledger, kind::PAYMENTS)?.amount(money)));
+        }
+        let sql = "SELECT id, NULL AS form, change FROM tokens WHERE (account, ledger, contract) = (?1, ?2, ?3)
+            UNION ALL SELECT id, form, change FROM more_tokens WHERE (account, ledger, contract) = (?1, ?2, ?3) AND ?4
+            ORDER BY id";
+        rows(database, sql, params![account.0, ledger.as_str(), contract.0, is_counted], |row| {
+            sum.add(
+                row.get_ref("id")?.as_blob()?,
+                row.get("form")?,
+                decode(row.get_ref("change")?.as_blob()?),
+            );
+            Ok(())
+        })?;
+        sum.sum_up_below(widen(U256::MAX) + Change::ONE);
+        is_whole &= !sum.is_doubtful && !sum.amount.is_negative() && sum.ids.len() <= share;
+        sum.ids.truncate(share);
+        sums.insert(contract, sum);
+    }
+    if !is_whole {
         all.not_covered.push(ledger);
     }
 
@@ -197,8 +224,7 @@ pub(crate) fn list(
             let Owned { kind, asset, .. } = money;
             all.holdings.push(Holding { ledger, kind, asset, amount: amount.low_u64(), seats: Vec::new() });
         } else {
-            let mut events = opening.genesis.events.iter().map(|event| event.name);
-            let event = events.find(|&event| tickets_address(event).into_array() == contract.0);
+            let event = events.get(&contract).copied();
             let amounts = ids.iter().filter(|_| has_editions).map(|(_, count)| count.to_string()).collect();
             let ids = ids.iter().map(|(id, _)| id.to_string()).collect();
             all.tokens.push(Tokens { ledger, contract, event, amount: amount.to_string(), ids, amounts });

@@ -21,6 +21,7 @@ use serde_json::json;
 
 use crate::cut::parts;
 use crate::inquiry::still_holds;
+use crate::late::LateParts;
 use crate::shared::{AT_ONCE, Shared};
 use crate::standards::{self, TOPICS, Transfer};
 
@@ -30,6 +31,13 @@ const PRUNED: i32 = 4444;
 
 /// Those of each bundle in one `eth_` block. A bundle without any has an entry too.
 type ByBundle = HashMap<BundleId, Vec<Transfer>>;
+
+/// What the `eth_` blocks tell of a signed block.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub(crate) transfers: Vec<Transfer>,
+    pub(crate) late: LateParts,
+}
 
 pub(crate) struct TransferReader {
     shared: Arc<Shared>,
@@ -75,21 +83,17 @@ impl TransferReader {
     }
 
     /// The transfers that the singles and parts of `block` have made. Its ledger has `sealed` so many blocks at least.
-    pub(crate) async fn read(
-        &mut self,
-        block: &Block,
-        sealed: u64,
-        patience: Duration,
-    ) -> Result<Vec<Transfer>> {
+    pub(crate) async fn read(&mut self, block: &Block, sealed: u64, patience: Duration) -> Result<Effects> {
         self.search(block, sealed, patience).await.inspect_err(|_| self.read.clear())
     }
 
-    async fn search(&mut self, block: &Block, mut sealed: u64, patience: Duration) -> Result<Vec<Transfer>> {
+    async fn search(&mut self, block: &Block, mut sealed: u64, patience: Duration) -> Result<Effects> {
         let reader = &self.shared.client.clone().with_patience(patience);
         let (ledger, height) = (self.ledger, block.seal.header.height);
         let mut wanted: HashSet<_> = parts(block).map(|part| part.id).collect();
         let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
         let (mut due_below, mut last_possible) = (0, None);
+        let (mut late, mut last_busy) = (Vec::new(), None);
         self.read = self.read.split_off(&number);
         // A restore ends the connection, and may have replaced what was read ahead on it.
         if !self.connection.as_ref().is_some_and(Connection::is_open) {
@@ -120,10 +124,16 @@ impl TransferReader {
                 tokio::time::sleep(ASK_AGAIN_AFTER).await;
                 continue;
             };
-            transfers.extend(found.iter().filter(|(id, _)| wanted.remove(*id)).flat_map(|(_, made)| made));
+            for (&id, made) in found.iter().filter(|(id, _)| wanted.remove(*id)) {
+                transfers.extend(made);
+                late.extend(last_busy.map(|last| (id, last)));
+            }
+            if number > height && !found.is_empty() {
+                last_busy = Some(number);
+            }
             number += 1;
         }
-        Ok(transfers)
+        Ok(Effects { transfers, late })
     }
 
     /// Reads the block with the `first` number, if there is one so far, and some that follow it up to the `sealed` one.

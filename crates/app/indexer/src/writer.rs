@@ -22,7 +22,7 @@ use crate::pace::Pace;
 use crate::shared::{Shared, patience_after};
 use crate::source::Source;
 use crate::standards::Transfer;
-use crate::{database, history, inquiry, rewind, sales, schema, tokens};
+use crate::{database, history, inquiry, log, order, rewind, sales, schema, tokens};
 
 /// The subject of the troubles that are no ledger's.
 pub(crate) const ITSELF: Name = Name::new("indexer");
@@ -103,10 +103,11 @@ impl Writer<'_> {
                 match event {
                     Event::Block { block, .. }
                         if self.waiting.stalled.contains(&block.seal.header.ledger) => {}
-                    Event::Block { block, transfers, has_more } => {
+                    Event::Block { block, effects, has_more } => {
                         let header = &block.seal.header;
                         self.pace.note(header.ledger, header.slot, has_more);
-                        self.chain(header.ledger).transfers.insert(header.height, transfers);
+                        self.chain(header.ledger).transfers.insert(header.height, effects.transfers);
+                        self.waiting.late.note(header, effects.late);
                         self.waiting.push(*block);
                     }
                     Event::Outdated => bail!("a block has changed since it was read, so it is read again"),
@@ -137,7 +138,8 @@ impl Writer<'_> {
                     }
                 }
             }
-            let cut = self.waiting.cut(|ready| self.pace.last_slot(ready, self.window, Instant::now()));
+            let (now, room) = (Instant::now(), self.room());
+            let cut = self.waiting.cut(now, |ready| self.pace.last_slot(ready, room, now));
             self.read_ahead(&cut);
             cut.missing.into_iter().for_each(|(ledger, missing)| self.inquire(ledger, missing));
             if !cut.blocks.is_empty() {
@@ -146,6 +148,9 @@ impl Writer<'_> {
                 let database = self.connection.transaction()?;
                 sales::review(&database, &self.shared.opening, 0)?;
                 database.commit()?;
+            }
+            if log::bytes(&self.shared.database) > log::MAX_BYTES {
+                self.shared.gate.fold(self.connection)?;
             }
             while let Some(ended) = self.tasks.try_join_next() {
                 ended.or_else(|error| if error.is_panic() { Err(error) } else { Ok(()) })?;
@@ -274,8 +279,13 @@ impl Writer<'_> {
             self.chain(header.ledger).height = header.height;
         }
         for chain in self.chains.values() {
-            chain.room.send_replace(Room { after: chain.height, blocks: self.window });
+            chain.room.send_replace(Room { after: chain.height, blocks: self.room() });
         }
+    }
+
+    /// How many blocks of each ledger may wait.
+    fn room(&self) -> u64 {
+        MAX_WINDOW.min(self.window + self.waiting.late.reach())
     }
 
     fn inquire(&mut self, ledger: Name, missing: Missing) {
@@ -306,7 +316,8 @@ impl Writer<'_> {
                 coverage::note_stalled(&database, ledger, height)?;
             }
             let changes = self.replayer.store(&database, &self.shared.opening, &self.network, blocks)?;
-            history::store(&database, &self.network, blocks, &transfers, &changes, &self.waiting.split)?;
+            let order = self.waiting.late.reorder(blocks, order::as_they_ran(blocks));
+            history::store(&database, &self.network, order, &transfers, &changes, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
         crate::leavers::raise_splits(&database, &self.network, blocks)?;

@@ -63,6 +63,8 @@ async fn the_takings_come_to_what_the_organizer_has_kept() {
         (vec![vec![pay(BOB, ALICE, 3), return_for(3)]], [2, 20, 1, 0]),
         (vec![vec![free_seat()]], [2, 20, 0, 0]),
         (vec![purchase(SELLER).steps], [3, 20, 0, 0]),
+        (vec![purchase(SELLER).steps, vec![pay(BOB, SELLER, 7), give(SELLER, BOB)]], [3, 27, 0, 0]),
+        (vec![vec![pay(ALICE, SELLER, 7), free_seat(), pay(SELLER, ALICE, 2)]], [2, 27, 0, 2]),
         (vec![vec![pay(BOB, ALICE, 3), give(ALICE, BOB)]], [2, 20, 0, 0]),
     ];
     for (bundles, expected @ [_, paid, _, paid_back]) in cases {

@@ -4,11 +4,15 @@ use std::sync::Mutex;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use jsonrpsee::{ConnectionId, RpcModule, types::ErrorObjectOwned};
-use sb_indexer::api::{GetAlarms, GetHoldings};
+use sb_indexer::api::{GetAlarms, GetFeed, GetHoldings};
 use sb_protocol::{Bundle, BundleId, Name, Step, action::kind};
 use serde_json::{Value, json};
 
-use crate::{ALICE, SELLER, Stage, gateway::Chains, payment, until};
+use crate::{
+    ALICE, BOB, SELLER, Stage,
+    gateway::{Chains, MONEY},
+    payment, until,
+};
 
 /// What the gateway's `eth_` methods say.
 #[derive(Default)]
@@ -18,6 +22,8 @@ pub(crate) struct Eth {
     later: Option<BundleId>,
     /// What those blocks have, if the ledger's own is to stay.
     settled_late: Option<BundleId>,
+    /// Those blocks begin so much later.
+    extra_blocks: u64,
     /// Whether the blocks before those are pruned.
     are_first_pruned: bool,
     minted: U256,
@@ -58,7 +64,8 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
             }
             eth.last_connection = Some(connection);
             let is_behind = *eth.first_connection.get_or_insert(connection) == connection && eth.lags;
-            let is_later = parameters.sequence().next::<U256>().is_ok_and(|number| number > 2);
+            let is_later =
+                parameters.sequence().next::<U256>().is_ok_and(|number| number > 2 + eth.extra_blocks);
             let bundle = eth.later.or(eth.settled_late).filter(|_| is_later).or(eth.bundle);
             let transaction = json!({ "hash": B256::ZERO, "bundleId": bundle });
             match method {
@@ -275,9 +282,7 @@ async fn a_read_that_fails_between_two_eth_blocks_is_repeated_whole() {
     assert_eq!(stage.ask(GetHoldings { account: ALICE }).await.value.tokens[0].amount, "2");
 }
 
-/// Known issue 145. Journal: journal/bugs/history-order-on-evm-ledgers.md.
 #[tokio::test]
-#[should_panic(expected = "the part ran last")]
 async fn a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it() {
     let (stage, ledger) = (Stage::new().await, Name::new("rollup"));
     let single = Bundle { steps: vec![Step::call(ledger, ALICE, SELLER, &[1][..])], ..payment(ALICE, 1) };
@@ -291,6 +296,31 @@ async fn a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it
     stage.gateway.chains().land(&[]);
     stage.caught_up(0).await;
     assert_eq!(stage.history(ALICE).await, [&bought, &single].map(|it| stage.id(it)), "the part ran last");
+}
+
+#[tokio::test]
+async fn a_late_part_moves_past_many_slots_but_not_past_what_its_accounts_did_on_its_other_ledger() {
+    let ledger = Name::new("rollup");
+    let single = Bundle { steps: vec![Step::call(ledger, ALICE, SELLER, &[1][..])], ..payment(ALICE, 1) };
+    let mut bought = payment(ALICE, 1);
+    bought.steps.extend(single.steps.clone());
+    let [unrelated, related] = [crate::Address([9; 20]), SELLER]
+        .map(|to| Bundle { steps: vec![Step::transfer(MONEY, BOB, to, 1)], ..payment(BOB, 1) });
+    for (other, order) in
+        [(&unrelated, [&unrelated, &single, &bought]), (&related, [&bought, &related, &single])]
+    {
+        let stage = Stage::new().await;
+        stage.gateway.chains().add_ledger(ledger, kind::EVM);
+        let [bundle, settled_late] = [&single, &bought].map(|it| Some(stage.id(it)));
+        stage.gateway.chains().eth = Eth { bundle, settled_late, extra_blocks: 20, ..Eth::default() };
+        for landed in [&[&bought][..], &[other]].into_iter().chain([&[][..]; 19]).chain([&[&single][..], &[]])
+        {
+            stage.gateway.chains().land(landed);
+        }
+        stage.caught_up(0).await;
+        let feed = stage.ask(GetFeed::default()).await.value.entries;
+        assert_eq!(Vec::from_iter(feed.iter().map(|it| it.bundle.id)), order.map(|it| stage.id(it)));
+    }
 }
 
 #[tokio::test]
