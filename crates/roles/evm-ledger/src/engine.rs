@@ -352,6 +352,10 @@ impl Engine for EvmEngine {
         (reading.answer == Some(true), reading.work_us)
     }
 
+    fn is_funded(&self, single: &Bundle) -> bool {
+        single.steps.first().is_some_and(|step| self.evm.can_pay_for_gas(&self.present(), to_eth(step.from)))
+    }
+
     fn may_loop(&self, single: &Bundle) -> bool {
         let money = self.evm.config().settings.money.map(|money| money.token);
         let calls = single.steps.iter().filter(|step| matches!(step.action, action::CALL | action::RAW));

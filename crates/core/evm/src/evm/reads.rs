@@ -1,6 +1,6 @@
 //! Runs that never land: `eth_call`, `eth_estimateGas` and `sb_simulate`.
 
-use alloy_primitives::{Bytes, U256};
+use alloy_primitives::{Address, Bytes, U256};
 use revm::primitives::eip7825::TX_GAS_LIMIT_CAP;
 use sb_eth::{BlockTime, Call, Outcome, Simulation};
 use sb_protocol::{Bundle, CheckedBundle, Failure, format::since};
@@ -160,6 +160,12 @@ impl Evm {
             }
             Some(false)
         })
+    }
+
+    /// Whether `account` has the ether for the least gas that a transaction takes.
+    pub fn can_pay_for_gas(&self, world: &dyn World, account: Address) -> bool {
+        let fee = U256::from(self.config.settings.base_fee) * U256::from(LEAST_GAS);
+        world.account(account).unwrap_or_default().balance >= fee
     }
 
     /// What a bundle that would succeed needs to itself while it is open.

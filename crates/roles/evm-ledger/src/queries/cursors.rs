@@ -16,27 +16,27 @@ const CURSORS_PER_GENERATION: usize = 1 << 15;
 /// What logging a move counts for in the budget of queries, which so bounds how many strangers can have logged.
 const MOVE_US: u64 = 100;
 
-/// A bounded map of filters: the newer generation, and the older.
+/// A bounded map: the newer generation, and the older.
 #[derive(Clone, Serialize, Deserialize)]
-struct Recent<V>([BTreeMap<B256, V>; 2]);
+struct Recent<K: Ord, V>([BTreeMap<K, V>; 2]);
 
-impl<V> Default for Recent<V> {
+impl<K: Ord, V> Default for Recent<K, V> {
     fn default() -> Self {
         Self(Default::default())
     }
 }
 
-impl<V> Recent<V> {
-    fn get(&self, filter: &B256) -> Option<&V> {
-        self.0.iter().find_map(|generation| generation.get(filter))
+impl<K: Ord, V> Recent<K, V> {
+    fn get(&self, key: &K) -> Option<&V> {
+        self.0.iter().find_map(|generation| generation.get(key))
     }
 
-    fn insert(&mut self, filter: B256, value: V) {
+    fn insert(&mut self, key: K, value: V) {
         let [newer, older] = &mut self.0;
         if newer.len() >= CURSORS_PER_GENERATION {
             *older = std::mem::take(newer);
         }
-        newer.insert(filter, value);
+        newer.insert(key, value);
     }
 }
 
@@ -44,7 +44,9 @@ impl<V> Recent<V> {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Logged {
     /// Each filter's last move.
-    moves: Recent<CursorMove>,
+    moves: Recent<B256, CursorMove>,
+    /// The tokens of the latest moves of all filters. With the budget of queries, each stays for 13 s at least.
+    tokens: Recent<u64, ()>,
     /// Whether a recovery has ever given up entries. A filter that has no move may then have been installed in those.
     has_gone_back: bool,
 }
@@ -59,7 +61,7 @@ pub(crate) struct Cursors {
     /// This is replicated.
     pub(crate) logged: Logged,
     /// What gateways have told this replica.
-    heard: RefCell<Recent<U256>>,
+    heard: RefCell<Recent<B256, U256>>,
 }
 
 impl Cursors {
@@ -87,8 +89,8 @@ impl Cursors {
                 true
             }
             Some(last) if *last == wanted => true,
-            // After two moves, the first may have been this one. A client can drop a repeat, but cannot make up for a gap.
-            Some(last) if last.to > wanted.from => last.from > wanted.from,
+            // An earlier move may have been this one, whose gateway now asks again.
+            Some(last) if last.to > wanted.from => self.logged.tokens.get(&wanted.token).is_some(),
             _ => {
                 let reply = Reply::AfterNote(wire::encode(&(filter, wanted)).into());
                 return Queried { work_us: MOVE_US, ..reply.into() };
@@ -99,7 +101,7 @@ impl Cursors {
 
     /// Each filter may have told of blocks that a recovery has given up.
     pub(crate) fn mark_replaced(&mut self) {
-        self.logged.has_gone_back = true;
+        (self.logged.has_gone_back, self.logged.tokens) = (true, Recent::default());
         let moves = self.logged.moves.0.iter_mut().flat_map(BTreeMap::values_mut);
         moves.for_each(|last| last.to = last.to.max(CursorMove::REPLACED));
     }
@@ -110,6 +112,7 @@ impl Cursors {
             && self.logged.moves.get(&filter).is_none_or(|last| last.to <= wanted.from)
         {
             self.logged.moves.insert(filter, wanted);
+            self.logged.tokens.insert(wanted.token, ());
         }
     }
 }

@@ -52,6 +52,8 @@ struct Singles {
     load: Load<1>,
     /// The same, where that step ordinarily has some data.
     load_with_data: Load<2>,
+    /// The heavy ones of those whose signers can pay for gas. The others cost their senders nothing, and are not in their way.
+    funded: Load<2>,
     /// The sum of [`reserved_for`].
     reserved: usize,
     /// How many of them [may move a ceiling](may_move_ceiling).
@@ -71,10 +73,15 @@ impl Singles {
             count: 1,
             load: Load::from_iter([weight]),
             load_with_data: Load::from_iter([weight]),
+            funded: Load::from_iter(is_heavy_and_funded(cx, &single.bundle, weight).then_some(weight)),
             reserved,
             ceiling_movers: may_move_ceiling(cx, &single.bundle).into(),
         }
     }
+}
+
+fn is_heavy_and_funded(cx: &Context, single: &Bundle, weight: usize) -> bool {
+    Load::<2>::is_heavy(weight) && cx.core().engine().is_funded(single)
 }
 
 /// The time that a cut must keep for `single`, as the weight of payments that take as long.
@@ -99,6 +106,7 @@ impl Add for Singles {
             count: self.count + other.count,
             load: self.load + other.load,
             load_with_data: self.load_with_data + other.load_with_data,
+            funded: self.funded + other.funded,
             reserved: self.reserved + other.reserved,
             ceiling_movers: self.ceiling_movers + other.ceiling_movers,
         }
@@ -130,13 +138,14 @@ impl Admission {
     }
 
     pub(super) fn fits(&self, cx: &Context, single: &Bundle) -> bool {
-        let Singles { count, load, load_with_data, reserved, .. } =
+        let Singles { count, load, load_with_data, funded, reserved, .. } =
             self.logged + self.behind_cut + self.gathered;
         let (weight, bound) = (single.weight(), cx.core().max_own_weight());
         count < cx.settings.policy.block_size().singles as usize
             && self.pace.limit.is_none_or(|limit| load.total() + weight <= limit)
             && if self.runs_contracts {
-                load_with_data.has_room(weight, bound) && reserved + reserved_for(cx, single) <= bound
+                let rivals = if is_heavy_and_funded(cx, single, weight) { funded } else { load_with_data };
+                !rivals.is_too_heavy(weight, bound) && reserved + reserved_for(cx, single) <= bound
             } else {
                 load.has_room(weight, bound)
             }

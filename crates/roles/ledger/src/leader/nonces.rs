@@ -10,7 +10,7 @@ use sb_protocol::{Address, BundleId, CheckedBundle};
 use crate::{LedgerState, engine::Turn};
 
 /// So many of a sender's saved singles are tried before its wallet is told the nonce after them.
-const MAX_FORESEEN: u64 = 4;
+const MAX_FORESEEN: u64 = 256;
 
 /// The nonces that have been taken in since the last cut.
 #[derive(Default)]
@@ -54,7 +54,7 @@ impl Nonces {
 #[derive(Default)]
 pub(super) struct SavedNonces {
     nonces: Nonces,
-    /// For each sender's first few nonces, the place of the first single that has it.
+    /// For each sender's first nonces, the place of the first single that has it.
     places: BTreeMap<(Address, u64), usize>,
     /// The place and the id of the last single that was looked at.
     last: Option<(usize, BundleId)>,
@@ -81,7 +81,7 @@ impl SavedNonces {
         self.nonces.gaps.get(&sender).copied()
     }
 
-    /// The first few of the singles that lead up to the `nonce` that [`Self::after`] has just given, in order.
+    /// The first of the singles that lead up to the `nonce` that [`Self::after`] has just given, in order.
     pub(super) fn before<'a>(
         &self,
         chain: &'a LedgerState,

@@ -28,8 +28,10 @@ const FIRST_TRY_US: u64 = 150;
 /// What one that needs longer counts for in the queue. So a gateway's whole window of others goes before each.
 const SLOW_COST: usize = Request::READ_WINDOW;
 
-/// The time for trying a sender's saved singles.
+/// The time for trying a sender's saved singles, while other queries need the budget.
 const FORESIGHT_US: u64 = 1_000;
+/// The same while they do not. It is enough for the heaviest single.
+const IDLE_FORESIGHT_US: u64 = 25_000;
 
 /// How often it looks for queries whose patience has ended.
 const SWEEP_MS: u64 = 25;
@@ -180,7 +182,9 @@ impl Queries {
             return false;
         }
         let singles = self.saved_nonces.before(cx.core(), sender, nonce);
-        let (would_fail, work_us) = cx.core().engine().would_one_fail(&singles, FORESIGHT_US);
+        let is_idle = self.queued.is_empty() && self.owed_us < BURST_US / 4;
+        let max_work_us = if is_idle { IDLE_FORESIGHT_US } else { FORESIGHT_US };
+        let (would_fail, work_us) = cx.core().engine().would_one_fail(&singles, max_work_us);
         self.owed_us += work_us;
         would_fail
     }

@@ -541,6 +541,53 @@ fn a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert() {
     }
 }
 
+#[test]
+fn a_pending_nonce_counts_neither_a_tenth_nor_a_heavy_saved_transaction_that_will_revert() {
+    // Code that counts down from 32,768, and then reverts.
+    let heavy = vec![0x61, 0x80, 0, 0x5b, 0x60, 1, 0x90, 0x03, 0x80, 0x60, 3, 0x57, 0x5f, 0x5f, 0xfd];
+    let pay = |nonce, amount: u64| {
+        let input = Money::transferCall { to: to_eth(SHOP), value: U256::from(amount) }.abi_encode();
+        RawCall { nonce, to: Some(from_eth(MONEY)), input }
+    };
+    let ten = Vec::from_iter((0..10).map(|nonce| pay(nonce, BALANCE / 9)));
+    for (calls, next) in [(ten, 9), (vec![RawCall { nonce: 0, to: None, input: heavy }], 0)] {
+        let genesis = Genesis { merchants: vec![SHOP, address(1)], ..genesis(2, 1) };
+        let mut story = Story::start(0, network(), genesis);
+        story.wait_until_slot_age(100);
+        calls.into_iter().for_each(|call| _ = story.begin_eth(CASH, raw(1, CASH, call)));
+        story.wait_ms(200);
+        let nonce = story.ask_eth(CASH, EthMethod::PendingNonce(to_eth(address(1))));
+        assert_eq!(nonce, Ok(Ok(EthReply::Quantity(U256::from(next)))));
+    }
+}
+
+#[test]
+fn long_calls_of_a_key_with_no_ether_take_no_room_from_those_that_are_paid_for() {
+    let mut story = Story::start_with_rounds(0, network(), genesis(2, 1), ROUND_MS);
+    story.wait_until_slot_age(100);
+    let mut call = |user, bytes| {
+        let step = Step::call(CASH, address(user), SHOP, vec![0; bytes]);
+        let signed = story.sign(&Story::user(user), 30, vec![step]);
+        story.send(&signed).is_ok()
+    };
+    let unfunded = [50_000, 50_000, 50_000, 20_000, 20_000, 20_000, 20_000, 20_000, 20_000, 24_000];
+    assert!(!Vec::from_iter(unfunded.map(|bytes| call(99, bytes)))[9], "the stranger has had its share");
+    assert_eq!([1; 4].map(|user| call(user, 50_000)), [true, true, true, false]);
+}
+
+/// Known issue 874. Journal: journal/bugs/874-unfunded-calls-keep-large-transactions-out.md.
+#[test]
+#[should_panic(expected = "Overloaded")]
+fn long_calls_that_fail_take_no_room_from_others_though_their_key_has_ether() {
+    let mut story = Story::start_with_rounds(0, network(), genesis(2, 1), ROUND_MS);
+    story.wait_until_slot_age(100);
+    for (user, to) in [(0, from_eth(MONEY)); 3].into_iter().chain([(1, SHOP)]) {
+        let step = Step::call(CASH, address(user), to, vec![0; 50_000]);
+        let signed = story.sign(&Story::user(user), 30, vec![step]);
+        assert_eq!(story.send(&signed).err().filter(|_| user == 1), None);
+    }
+}
+
 fn pay_shop(amount: u64) -> EthMethod {
     let input = Money::transferCall { to: to_eth(SHOP), value: U256::from(amount) }.abi_encode();
     raw(1, CASH, RawCall { nonce: 0, to: Some(from_eth(MONEY)), input })

@@ -60,13 +60,12 @@ fn of_polls_that_overlap_at_two_gateways_one_tells_however_often_each_asks() {
     assert_eq!((ask(&mut story, poll(0, 9, 3)), cursor(&mut story)), (0, 7));
 }
 
-/// Known issue 144b. Journal: journal/bugs/812-filters-lost-logs.md.
 #[test]
-#[should_panic(expected = "it repeats what another poll has told")]
 fn a_poll_that_two_others_have_overtaken_tells_nothing() {
     let mut story = Story::start(0, network(), genesis(2, 100));
     assert_eq!([poll(0, 7, 1), poll(7, 8, 2)].map(|it| ask(&mut story, it)), [1, 1]);
     assert_eq!(ask(&mut story, poll(0, 7, 3)), 0, "it repeats what another poll has told");
+    assert_eq!(ask(&mut story, poll(0, 7, 1)), 1, "the one that came first may ask again");
 }
 
 #[test]
