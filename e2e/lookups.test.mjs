@@ -3,8 +3,9 @@
 import assert from 'node:assert/strict'
 import { execFile } from 'node:child_process'
 import { once } from 'node:events'
-import { readFileSync } from 'node:fs'
+import { readdirSync, readFileSync, statSync } from 'node:fs'
 import { request } from 'node:http'
+import { join } from 'node:path'
 import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { newAccount, post } from './edge/fleet.mjs'
@@ -61,4 +62,15 @@ test('an indexer drops the calls of clients that have hung up', async (t) => {
   const atHangUp = ticks()
   await answered(ask())
   assert.ok(ticks() - atHangUp < forAll / 2, `${ticks() - atHangUp} ticks went on abandoned calls, of ${forAll} for all`)
+})
+
+test("an index's size counts its write-ahead log", async (t) => {
+  const { network, alice, land } = await startSmallShop(t)
+  await land(alice, { ledger: 'payments-0', action: 'transfer', to: newAccount().address, amount: 1 })
+  const ask = async () => (await post(network.indexer, 'sb_getHistory', { account: alice.address }).catch(() => ({}))).result
+  const files = () => readdirSync(network.directory, { recursive: true }).filter((it) => /index\.sqlite(-wal)?$/.test(it))
+  const sizes = () => files().map((it) => statSync(join(network.directory, it)).size)
+  await until('the payment is indexed', async () => (await ask())?.value.entries.length)
+  const [bytes, { disk }] = [sizes().reduce((sum, size) => sum + size), await ask()]
+  assert.ok(disk.usedBytes >= bytes, `the index takes ${bytes} bytes, and says ${disk.usedBytes}`)
 })

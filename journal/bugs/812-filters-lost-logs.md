@@ -33,7 +33,8 @@ A stock library polls every 4 s, so it falls behind above about 3,500 transfers 
 
 - A filter that was installed after the backup, with an earlier `fromBlock`, outlived the restore. A ledger that has gone back now takes every filter that it does not know for replaced. Format 11 has no place to keep that.
 - A gateway of 0.4.0 took a cursor inside a block for a replaced one. A poll is now cut between blocks, unless its first block alone is too long. So until every gateway is upgraded, such a block can still end a filter with a false word of a restore.
-- A poll that two others have overtaken repeats its logs (`a_poll_that_two_others_have_overtaken_tells_nothing`, an expected failure). The ledger keeps only the last move, and cannot tell that poll from a repeated question whose move came first.
+- A poll that two others had overtaken repeated its logs. The ledger kept only the last move, and could not tell that poll from a repeated question whose move came first.
+  It now also keeps the tokens of the last 32,768 to 65,536 moves of all filters, which is 13 s at the highest rate, in 512 KiB (`a_poll_that_two_others_have_overtaken_tells_nothing`). A few moves for each filter would only have taken more overtakers.
 
 No test has a poll that is refused for the gateway's room any more.
 

@@ -11,9 +11,17 @@ The SDK repeats a call after a second of silence, so at 40% of the capacity one 
 
 **Test.** "an indexer drops the calls of clients that have hung up" in `e2e/lookups.test.mjs`. It compares processor time. Without the fix, abandoned calls cost 47 ticks where as many answered ones cost 49.
 
+## Readers made its log grow without bound
+
+**How it showed.** With eight clients that kept asking for a map of 60,000 seats during a sale at 1,500 tx/s, an index of 58 MB had a log of over 1 GB after 110 s. `usedBytes` left the log out.
+
+**Cause.** SQLite begins its write-ahead log again only while nobody reads from it.
+
+**Fix.** Past 256 MiB the writer copies what it can, then holds new calls back, waits for those that run, and copies the rest (`log.rs`). SQLite's own `RESTART` would also wait for a reader of another process, such as an operator's shell.
+
+**Tests.** `the_log_is_begun_again_though_readers_always_overlap`, and "an index's size counts its write-ahead log" in `e2e/lookups.test.mjs`.
+
 ## What is left
 
-- SQLite begins its write-ahead log again only while nobody reads. With eight clients that kept asking for a map of 60,000 seats during a sale at 1,500 tx/s, an index of 58 MB had a log of over 1 GB after 110 s. `usedBytes` and `daysLeft` leave the log out.
-  The writer should hold new readers back and truncate the log once it passes its bound, and the figures should then count it. The expected failure shows only the figure, since the growth takes minutes.
 - At 8,000 tx/s with 3 million users, the one writer filled its core within four minutes in one run, and the lag rose from 1 s to 2 to 4 s. A second run kept up for 200 s. Tables that are keyed by account change more pages for each transaction as they grow.
 - By reading, the calls of a WebSocket that has closed are still run.

@@ -10,7 +10,15 @@
 
 **Test.** "HAProxy goes on serving an address that stays above its rate" in `e2e/edge/proxies.test.mjs`.
 
-## What is left
+## A slow reader was cut off
 
-A gateway cuts off a client that reads steadily, but slowly: at 60 KB/s on loopback, and at 25 KB/s with an MTU of 1,500. `Socket::poll_write_vectored` takes a socket that is not writable for a client that does not read.
-Linux lets a send buffer grow to 4 MB, and wakes its writer only once a third of that is free. `TCP_NOTSENT_LOWAT` should mend it, but changes every client's socket, so its cost must be measured first.
+**How it showed.** A gateway cut off a client that read steadily, but slowly: at 60 KB/s on loopback, and at 25 KB/s with an MTU of 1,500.
+
+**Cause.** It took a socket that is not writable for a client that does not read. Linux lets a send buffer grow to 4 MB, and wakes its writer only once a third of that is free.
+
+**Fix.** While a socket is full, the gateway tries to write to it eight times in `stall_ms`, and any byte that fits counts as progress. `TCP_NOTSENT_LOWAT` would have changed the wake-ups of every client's socket.
+
+**Cost.** A client can keep its share of the memory for unread answers by reading more slowly than before. The gateway still sees only what the client's system takes, which opens its window in steps.
+With the default of 10 s, both of those clients are now served. One at 10 KB/s is still cut off, and no gateway could tell it from one that has stopped.
+
+**Test.** "a client that reads slowly and steadily is not cut off" in `e2e/edge/slowness.test.mjs`.

@@ -14,7 +14,11 @@ To drop the test of growth would page on a busy, healthy network, whose backlog 
 
 **Tests.** Two cases in `deploy/alerts.test.yml`, which `promtool` runs. The panel has no test.
 
-## What is left
+## Waits for a silent home went uncounted
 
 While the builder group was frozen for 5 s, 40 checkouts took 2.1 to 4.2 s. `slow_total` did not move, and `bundle_wait_ms` had a mean of 61 ms. It is the same with frozen archives, and for singles on a frozen ledger.
-A gateway fails a send about 0.4 s after its home fell silent, and forgets it, so it times only the attempt that succeeds. It should keep the first arrival of such ids in a bounded table.
+A gateway fails a send about 0.4 s after its home fell silent, and forgot it, so it timed only the attempt that succeeded.
+
+It now keeps the first arrival of up to 65,536 such ids, for 30 to 60 s after their last attempt. A wait still begins anew at a gateway that the client had not tried, and a refusal for overload does not begin one.
+
+**Tests.** `a_wait_counts_from_the_first_send_that_found_its_home_silent`, and "a checkout's wait for its builder group is counted" in `e2e/edge/slowness.test.mjs`.

@@ -12,4 +12,4 @@
 
 **Test.** "a send that is refused for overload is never left for long, nor repeated sooner than asked" in `e2e/sdk-outages.test.mjs`.
 
-**Not changed.** The Rust client doubles its pauses in the same way. The case was not run with it, and a change there needs the scenarios of overload to be measured again.
+**The Rust client** doubled its pauses in the same way, and has the same bound (`a_refused_send_is_never_left_for_long_nor_repeated_sooner_than_asked`). The scenarios' driver has pauses of its own, so their figures stand.

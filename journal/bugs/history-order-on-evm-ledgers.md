@@ -10,6 +10,17 @@
 second, and sends a single on E in the fifth. P puts the bundle before the spending. "Newest first" puts the spending before the single. E's order of running puts the single before the bundle.
 That is a circle, so one of the three must go. The signed blocks' order keeps the first two, and a single passes an open part only if both succeed in either order.
 
-Where every ledger settles late, as in this test, there need be no circle. Listing such a bundle later was not tried: the index would have to hold back all the blocks in between.
+**Fix.** The index already reads `eth_` blocks until it finds a part's logs, so it knows which singles ran ahead. It stores the blocks in between in one cut, and moves the bundle back in that (`late.rs`).
+The bundle stops before anything else that names one of its accounts, which is where a circle can begin.
 
-**Test.** `a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it` is an expected failure.
+| other ways, only reasoned | why not |
+| --- | --- |
+| Store each block at once, and list the bundle with a later cut. | An answer would no longer be what the chains come to at its `asOf`. |
+| Pull the singles forward, before the bundle. | They would pass every other ledger's older singles, and so misorder the histories of accounts that the bundle does not touch. |
+| Go by each section's `settled_at_ms`, on all ledgers. | With rounds it is the time of the last part only. The others may have been spent long before. |
+
+**Cost.** After such an outage the index reads further ahead, and waits up to 5 s for that. The bundle's `timeMs` is older than those of the entries before it.
+
+**What is left.** The index cannot tell whether the other ledger settled late too, so it takes any later transaction of those accounts there for a circle. It reads no `eth_` block of a ledger that imported a genesis, and its reserve does not keep which parts were late.
+
+**Tests.** `a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it`, `a_late_part_moves_past_many_slots_but_not_past_what_its_accounts_did_on_its_other_ledger`.

@@ -17,15 +17,17 @@ The audit takes `held` for a gap only in a record of format 9.
 
 **Cause.** `pending` counted every saved transaction, though one that reverts leaves its nonce unused.
 
-**Fix.** The leader first tries the sender's first four, within the queries' budget. If one fails, the answer waits for the cut.
+**Fix.** The leader first tries the sender's first 256, within the queries' budget. If one fails, the answer waits for the cut.
 Always waiting was rejected: all payments of one slot would then get the same nonce, and equal ones would become one. A lower nonce has that flaw too.
 
-**Cost.** About 1 ms at most of the leader's thread, for a wallet that asks while it has saved transactions.
+At first it tried four, for 1 ms, which missed a fifth one and a heavy one. The trial now has 25 ms, enough for the heaviest single, unless other queries need the budget.
 
-**What remains.** A transaction can pass that trial and still fail, because another's runs before it in the cut. So can a fifth one, a heavy one, or one whose leader has no time for the trial. Its successor then fails, truly, as *nonce too high*.
+**Cost.** The leader's thread runs a wallet's saved transactions each time that it asks. That comes out of the queries' quarter of its time.
+
+**What remains.** A transaction can pass that trial and still fail, because another's runs before it in the cut. So can one whose leader has no time for the trial. Its successor then fails, truly, as *nonce too high*.
 
 **Why no answer is always right.** Take two runs that are the same until the answer, with nonce 0 saved. In one, a bundle comes afterwards and spends the balance before the cut.
 The answer 1 is wrong there, and the answer 0 is wrong in the other run. Only the cut tells them apart, and waiting for it makes equal payments one, which is worse.
-`a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction_revert` is an expected failure. This does not cover a fifth or a heavy one, which only the budget keeps from being tried.
+`a_pending_nonce_can_be_used_though_a_later_bundle_makes_the_saved_transaction_revert` is an expected failure.
 
-**Test.** `a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert`.
+**Tests.** `a_pending_nonce_does_not_count_a_saved_transaction_that_will_revert`, `a_pending_nonce_counts_neither_a_tenth_nor_a_heavy_saved_transaction_that_will_revert`.

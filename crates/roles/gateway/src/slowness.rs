@@ -10,6 +10,11 @@ use sb_protocol::{Bundle, BundleId, Name, Network, Status};
 
 use crate::{Gateway, watches::Sent};
 
+/// A failed send is forgotten once so many later ones have failed, or twice as many...
+const FAILED_SENDS_PER_GENERATION: usize = 1 << 15;
+/// ...or once it has not been repeated for so long, or twice as long.
+const GENERATION_MS: u64 = 30_000;
+
 /// A bundle's ledgers, as a bit for each place in the network's list. Beyond 128 ledgers, several share a bit.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LedgerSet(u128);
@@ -41,8 +46,38 @@ enum Cause {
     Turn,
 }
 
+/// When the transactions first came whose sends have failed for a silent group. Their clients are still waiting.
+#[derive(Default)]
+pub(crate) struct FailedSends {
+    /// The newer generation, and the older.
+    arrivals_ms: [BTreeMap<BundleId, u64>; 2],
+    /// The uptime at which the newer began.
+    begun_ms: u64,
+}
+
+impl FailedSends {
+    pub(crate) fn note(&mut self, id: BundleId, arrived_ms: u64) {
+        let first_ms = self.take(&id, arrived_ms).map_or(arrived_ms, |it| it.min(arrived_ms));
+        let [newer, older] = &mut self.arrivals_ms;
+        if newer.len() >= FAILED_SENDS_PER_GENERATION {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(id, first_ms);
+    }
+
+    /// Forgets `id`, and returns when it first came.
+    pub(crate) fn take(&mut self, id: &BundleId, now_ms: u64) -> Option<u64> {
+        let [newer, older] = &mut self.arrivals_ms;
+        for _ in 0..(now_ms.saturating_sub(self.begun_ms) / GENERATION_MS).min(2) {
+            (*older, self.begun_ms) = (std::mem::take(newer), now_ms);
+        }
+        newer.remove(id).or_else(|| older.remove(id))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Slowness {
+    pub(crate) failed_sends: FailedSends,
     counts: BTreeMap<Cause, u64>,
     lines: LogLimit,
     /// How many were slow since the last line.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
+use rustix::io::Errno;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -23,18 +24,32 @@ pub(super) const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How much is read at a time.
 const CHUNK_BYTES: usize = 32 << 10;
+/// A full socket is tried so often before its client counts as stalled.
+const LOOKS_PER_STALL: u32 = 8;
 
 /// A TCP stream that is cut off if its client stops reading.
 pub(super) struct Socket {
     stream: TcpStream,
     stall: Duration,
-    /// It runs while the socket is full.
-    stalled: Option<Pin<Box<Sleep>>>,
+    /// While the socket is full: the timer for the next look at it, and how many looks have found no room.
+    stalled: Option<(Pin<Box<Sleep>>, u32)>,
+    /// Whether the last write has found room that the system had not reported.
+    has_unreported_room: bool,
 }
 
 impl Socket {
     pub(super) fn new(stream: TcpStream, stall: Duration) -> Self {
-        Self { stream, stall, stalled: None }
+        Self { stream, stall, stalled: None, has_unreported_room: false }
+    }
+
+    /// The system reports room only once a third of a socket's buffer is free, which can be over a megabyte. This finds any.
+    fn write_unasked(&mut self, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        let written = rustix::io::writev(&self.stream, slices);
+        self.has_unreported_room = written.is_ok();
+        match written {
+            Err(Errno::AGAIN | Errno::INTR) => Poll::Pending,
+            written => Poll::Ready(Ok(written?)),
+        }
     }
 }
 
@@ -54,15 +69,27 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let (poll, stall) = (Pin::new(&mut self.stream).poll_write_vectored(context, slices), self.stall);
+        let (mut poll, gap) =
+            (Pin::new(&mut self.stream).poll_write_vectored(context, slices), self.stall / LOOKS_PER_STALL);
         if poll.is_ready() {
-            self.stalled = None;
-            return poll;
+            self.has_unreported_room = false;
+        } else if self.has_unreported_room {
+            poll = self.write_unasked(slices);
         }
-        ready!(self.stalled.get_or_insert_with(|| Box::pin(sleep(stall))).as_mut().poll(context));
-        // The kernel too must drop what the client never took.
-        let _ = self.stream.set_zero_linger();
-        Poll::Ready(Err(io::Error::other(Fault::from(Cause::Stalled))))
+        while poll.is_pending() {
+            let (timer, looks) = self.stalled.get_or_insert_with(|| (Box::pin(sleep(gap)), 0));
+            if *looks == LOOKS_PER_STALL {
+                // The kernel too must drop what the client never took.
+                let _ = self.stream.set_zero_linger();
+                return Poll::Ready(Err(io::Error::other(Fault::from(Cause::Stalled))));
+            }
+            ready!(timer.as_mut().poll(context));
+            timer.set(sleep(gap));
+            *looks += 1;
+            poll = self.write_unasked(slices);
+        }
+        self.stalled = None;
+        poll
     }
 
     fn is_write_vectored(&self) -> bool {

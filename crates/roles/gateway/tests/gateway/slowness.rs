@@ -47,3 +47,25 @@ fn a_prompt_failure_is_counted_by_its_reason_and_is_not_slow() {
     assert_eq!(Vec::from_iter(counts.filter(|&(_, count)| count > 0)), [(&Reason::SeatTaken, 1)]);
     assert_eq!(slow(&stage), []);
 }
+
+#[test]
+fn a_wait_counts_from_the_first_send_that_found_its_home_silent() {
+    for is_final_by_then in [false, true] {
+        let mut stage = Stage::new();
+        stage.kill_leader(BUILDER);
+        for _ in 0..2 {
+            let call = stage.send([purchase(1)], None);
+            stage.pass(6_000);
+            assert!(stage.answer(&call).is_some(), "the send has failed");
+        }
+        stage.elect(BUILDER);
+        stage.pass(200);
+        stage.all_asked(BUILDER);
+        stage.send([purchase(1)], None);
+        stage.pass_batch_gap();
+        let asked = stage.asked(BUILDER);
+        stage.judge(&asked, &Ok(if is_final_by_then { APPLIED } else { PENDING }));
+        stage.notify(BUILDER, vec![(id_of(&purchase(1)), APPLIED)]);
+        assert_eq!(slow(&stage), [(BUILDER.to_string(), 1)]);
+    }
+}
