@@ -28,8 +28,10 @@ use crate::{
 const LANDS_WITHIN_MS: u64 = 3000;
 /// By then a fault, a change or a rush leaves no trace in how rounds are paced.
 const SETTLED_AFTER_MS: u64 = 2000;
-/// What the short stalls of processes may add to a probe in rounds.
+/// What the short stalls of processes may add to a probe in rounds, if they come as often as any seed draws them...
 const STALLS_MS: u64 = 100;
+/// ...which is before one call in so many. A seed that is given more has that much longer.
+const MOST_STALLS_ONE_IN: u64 = 100;
 /// A single that meets a slow ledger's bundle at the cut keeps its own ledger's next block from opening for so long.
 const BESIDE_SLOW_LEDGER_MS: u64 = 300;
 /// A probe whose groups fall ill counts with its wait so far, if that is this much over a slot.
@@ -173,7 +175,8 @@ impl BundleWaits {
 /// three takes eight commits or answers in a row, since an entry is archived before it is spoken of.
 fn in_rounds_ms(world: &World) -> u64 {
     let commit_ms = 2 * (world.network.delay_ms + 1) + world.plan.disk_ms;
-    2 * world.round_ms + 3 * 8 * commit_ms + if world.short_stalls_one_in.is_some() { STALLS_MS } else { 0 }
+    let stalls_ms = world.short_stalls_one_in.map_or(0, |it| STALLS_MS * MOST_STALLS_ONE_IN.div_ceil(it));
+    2 * world.round_ms + 3 * 8 * commit_ms + stalls_ms
 }
 
 /// The ledger whose slowness is the only fault now, if the others' bundles must not wait for it. They do in format 11,

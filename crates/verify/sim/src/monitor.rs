@@ -6,6 +6,7 @@ use std::{
 };
 
 use sb_audit::Promise;
+use sb_group::RecoveryStatus;
 use sb_protocol::{BundleId, Name, NodeId};
 use sb_replica::{Protection, ReplicaStatus, Standing};
 
@@ -42,6 +43,8 @@ pub(crate) struct Monitor {
     caught_up_ms: BTreeMap<NodeId, u64>,
     /// Singles that a liar has made wait for their expiry, the soonest first. Their 2 s count from then.
     overtaken: BTreeSet<BundleId>,
+    /// When a replica of each group was last seen to carry out an override, which fences the others.
+    fenced_ms: BTreeMap<Name, u64>,
     /// Each group's voters as its last leader had them, and when those were first seen.
     voters: BTreeMap<Name, (Vec<NodeId>, u64)>,
 }
@@ -108,6 +111,7 @@ impl Monitor {
         for replica in &replicas {
             self.compare(world, replica);
             self.note_health(world, replica);
+            self.note_fence(world, replica.id);
         }
         world.network.groups().for_each(|group| self.note_voters(world, group));
         for ReplicaStatus { id, generation, applied_index, .. } in replicas {
@@ -157,6 +161,16 @@ impl Monitor {
         }
     }
 
+    fn note_fence(&mut self, world: &World, id: NodeId) {
+        use RecoveryStatus::{NeedsConsent, Prepared, Working};
+        let recovery = world.node(id).role().and_then(|role| role.status()?.recovery);
+        if world.changing.contains_key(&id.group)
+            && matches!(recovery, Some(Working(_) | NeedsConsent { .. } | Prepared))
+        {
+            self.fenced_ms.insert(id.group, world.now_ms);
+        }
+    }
+
     fn note_voters(&mut self, world: &World, group: Name) {
         let Some(leader) = world.leader(group).and_then(|id| world.node(id).replica()) else { return };
         let voters =
@@ -184,6 +198,7 @@ impl Monitor {
     /// Whether `group` has been healthy for `sent` so far, and its gateways sound.
     pub(crate) fn is_healthy_for(&self, world: &World, group: Name, sent: &Transaction) -> bool {
         self.has_had_majority(world, group, sent.sent_ms)
+            && self.fenced_ms.get(&group).is_none_or(|&at_ms| at_ms < sent.sent_ms)
             && world.plan.lying_group() != Some(group)
             && !sent.hindrance.excuses(world.now_ms)
     }

@@ -28,6 +28,10 @@ impl Fetch {
         GetBlock { ledger, height: self.height + 1 }.into()
     }
 
+    pub(crate) fn height(&self) -> u64 {
+        self.height
+    }
+
     /// A fetch that has only been told *pruned* of late has nothing to show that the chain goes on.
     pub(crate) fn reaches(&self, height: u64) -> bool {
         self.height >= height && !self.blocks.is_empty()

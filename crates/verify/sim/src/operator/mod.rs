@@ -378,7 +378,7 @@ impl Operator {
         }
         let operation =
             if leader.id == old { Operation::HandOver(None) } else { Operation::RemoveMember(old.number) };
-        world.operate(leader.id, operation);
+        world.urge(leader.id, operation);
         false
     }
 
@@ -537,7 +537,7 @@ fn reconcile(world: &mut World, group: Name) -> bool {
         (None, Some(&number)) => Operation::AddMember(number),
         (None, None) => return leader.members.iter().all(|member| member.voter),
     };
-    world.operate(leader.id, operation);
+    world.urge(leader.id, operation);
     false
 }
 
@@ -546,7 +546,7 @@ fn restart(world: &mut World, id: NodeId) -> bool {
     match world.leader(id.group).filter(|_| members.iter().all(|&id| world.is_in_good_standing(id))) {
         None => false,
         Some(leader) if leader == id => {
-            world.operate(id, Operation::HandOver(None));
+            world.urge(id, Operation::HandOver(None));
             false
         }
         Some(_) => {

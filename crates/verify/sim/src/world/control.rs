@@ -304,6 +304,17 @@ impl World {
         answer == Some(Ok(()))
     }
 
+    /// The same for a command that is repeated until it shows. It waits behind short stalls, as any other input does,
+    /// since a process that has many may never be idle.
+    pub(crate) fn urge(&mut self, id: NodeId, operation: Operation) {
+        let node = self.node(id);
+        if node.busy_until_ms().is_some() && node.conditions.stall.is_none() && !node.conditions.is_paused {
+            self.schedule(self.now_ms, self.places[&id], Input::Operation(operation));
+        } else {
+            self.operate(id, operation);
+        }
+    }
+
     /// What a gateway says of itself, if it runs.
     pub(crate) fn gateway_status(&mut self, gateway: u16) -> Option<GatewayStatus> {
         self.turn(self.places[&NodeId::gateway(gateway)], |role, host| {

@@ -52,6 +52,7 @@ const MAX_EVENTS_PER_MS: u64 = 200_000;
 
 /// What can reach a process.
 enum Input {
+    Operation(sb_replica::Operation),
     Wake,
     /// The end of a turn that has stalled.
     Resume,
@@ -284,6 +285,10 @@ impl World {
                     }
                     Ok(())
                 });
+            }
+            Input::Operation(operation) => {
+                let id = node.id;
+                self.operate(id, operation);
             }
             Input::HangUp(peer) => {
                 self.turn(place, |role, host| {
