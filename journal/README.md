@@ -45,7 +45,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [Cheaper signatures](cheaper-signatures.md) | A group's signature is checked in 20 µs, against 40. A transaction costs 3 to 5% less. |
 | [Cold turns](cold-turns.md) | Huge pages, other allocators and fewer heartbeats each gained under 5%, and are patches. |
 | [The ledgers' long turns](long-turns.md) | Most were first touches of huge pages. Without those, stalls fell from about 25 in 10 s to none or one. |
-| [Reading a key that every round changes](reading-busy-keys.md) | A snapshot was not linearizable, so the ledger pauses its rounds for a moment. |
+| [Reading a key that every round changes](reading-busy-keys.md) | A snapshot was not linearizable. The ledger asks its builder group what is committed, and pauses its rounds only if that fails. |
 | [Spread the stores' writes over the slot](stalls.md) | The on-sale's p99 fell from 305 to 263 ms. |
 | [Links grew by batches, with a fixed close](the-new-slot.md), until rounds | From the last admission to the outcomes: 47 ms, against 294. |
 | [Ledgers hold batches as they come](the-ledgers-slot.md) | It takes 34 ms of CPU off the path to every outcome. |

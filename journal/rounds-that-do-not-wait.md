@@ -89,7 +89,7 @@ It is **young** for `young_ms` after its offers, which is twice what half of the
 | O12 | **A round that may fail a bundle as `held` runs alone,** as before. It is a review while some bundle is surplus, which takes a flood of held bundles. | None. The model has no such failures. |
 
 O11 was not in the first design. Today a read waits until none of its keys has an open part, and the gap between two rounds brings that moment. With overlapping rounds a busy merchant's balance would be in doubt for ever.
-**O11 proved unsound, and is in neither the nodes nor the model any more.** [A pause of the rounds](reading-busy-keys.md) has taken its place.
+**O11 proved unsound, and is in neither the nodes nor the model any more.** [A tally by the builder group](reading-busy-keys.md) has taken its place.
 
 **Promise 2 for whole blocks stands as it was.** A link's end still comes after all its rounds, so a finalized block still fixes its peers' blocks. Receipts rest on the same certificate, and each ledger still has a group's links in the order of their numbers.
 

@@ -88,6 +88,8 @@ pub mod since {
     pub const NO_EARLY_LAPSES: u16 = 12;
     /// Several rounds of a builder group may be open, and a link of rounds may open before the last has ended.
     pub const OVERLAPPING_ROUNDS: u16 = 12;
+    /// A ledger can ask a builder group what it has committed, and so answer a read of a key that has open parts.
+    pub const TALLIES: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -98,4 +98,6 @@ points! {
     DamageFound = "damage_found",
     /// A ledger has paused its rounds, so that a client can read a busy key.
     PausedForRead = "paused_for_read",
+    /// A ledger has answered a read at the moment that its builder group's tally names.
+    ReadByTally = "read_by_tally",
 }

@@ -38,7 +38,7 @@ use sb_protocol::GroupKey;
 use sb_replica::ReplicaConfig;
 pub use state::{
     BuilderCommand, BuilderEvent, BuilderSetup, BuilderState, FailedPart, KeptLinks, LinkHistory, Opening,
-    UnsettledLink,
+    Tallied, UnsettledLink,
 };
 
 /// One replica of a builder group.

@@ -23,7 +23,7 @@ use crate::{
     blocks::{Blocks, Closing},
     format::{Checkpoint, HashedBlock, Head, Tip},
     links::Links,
-    queries::Cursors,
+    queries::{Cursors, FirstHolds},
     state::{
         Present, State,
         undo::{Author, Undo},
@@ -37,6 +37,7 @@ pub(crate) struct EvmEngine {
     pub(crate) blocks: Blocks,
     pub(crate) links: Links,
     pub(crate) cursors: Cursors,
+    pub(crate) first_holds: FirstHolds,
     slot_ms: u64,
     /// The hash of a block that this command has stored.
     stored: Option<B256>,
@@ -125,6 +126,7 @@ impl Setup {
             state,
             blocks,
             cursors: Cursors::new(cursors),
+            first_holds: FirstHolds::default(),
             slot_ms: self.slot_ms,
             stored: None,
         }))
@@ -241,6 +243,7 @@ impl Engine for EvmEngine {
     }
 
     fn flush(&mut self, _: &mut Store, effects: &mut Hash) {
+        self.first_holds = FirstHolds::default();
         if let Some(block) = self.stored.take() {
             *effects = Hasher::new("effects").bytes(&effects.0).bytes(&block.0).finish();
         }
@@ -300,6 +303,10 @@ impl Engine for EvmEngine {
 
     fn query(&self, store: &Store, question: &[u8], max_work_us: u64) -> Queried {
         self.answer(&self.evm, store, question, max_work_us)
+    }
+
+    fn query_awaiting(&self, store: &Store, question: &[u8], max_work_us: u64, last_round: u64) -> Queried {
+        self.answer_awaiting(store, question, max_work_us, last_round)
     }
 
     fn can_answer_beside(&self, store: &Store, questions: &[&[u8]], links: &[LinkAt]) -> Vec<bool> {

@@ -346,6 +346,13 @@ impl<L: Leader> Context<'_, L> {
         }
     }
 
+    /// Sends a `message` that tells no outcome, by the way that the last call of `caller` came.
+    pub fn send_to_caller(&mut self, caller: NodeId, message: &Message) {
+        if let Some(route) = self.resources.responder.route_to(caller) {
+            route.send(self.host, message);
+        }
+    }
+
     /// Answers a call with something that no loss of the log could make wrong.
     pub(crate) fn answer_at_once(&mut self, call: Call, response: Response) {
         self.renew_mark();

@@ -78,6 +78,8 @@ pub enum Message {
     CrossCheck(Arc<crate::CrossCheck>),
     /// The follower's answer.
     Found(crate::Finding),
+    /// From format 12: a ledger's leader asks a builder group's, which answers with a [`Request::Tally`].
+    WantTally(crate::TallyQuestion),
 }
 
 impl Message {
@@ -220,6 +222,12 @@ pub enum Request {
     /// Ends the `Watch` with this token. It is answered as a `Look` whose views allow for all those values, or with
     /// [`Trouble::InDoubt`] if the leader has not watched throughout.
     Watched(u64),
+    /// From format 12, builder to a ledger that has asked.
+    Tally(crate::Tally),
+    /// From format 12, only in the cross-check of a `Look`: these keys without their holds.
+    LookSettled(Vec<Key>),
+    /// From format 12, only in that of a `Query`: no round after the one numbered `last_round` puts that `question` in doubt.
+    QueryAwaiting { question: Bytes, last_round: u64 },
 }
 
 impl Request {
@@ -245,6 +253,7 @@ impl Request {
                 | Self::Pass { .. }
                 | Self::Settle(_)
                 | Self::OpenLinks
+                | Self::Tally(_)
                 | Self::Rerun(_)
         )
     }
@@ -290,7 +299,7 @@ pub enum Response {
     /// To `Read`, `Check` or `Offer`: the ledger is not at that base, and has not sealed that candidate. To `Round`: its
     /// last vote is not on that round, and it can never take it. A block takes only rounds, or only batches.
     Missed,
-    /// To `Pass`, `Settle`, `End` or `Watch`.
+    /// To `Pass`, `Settle`, `End`, `Watch` or `Tally`.
     Done,
     /// There is no answer.
     Trouble(Trouble),

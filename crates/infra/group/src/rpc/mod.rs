@@ -12,3 +12,4 @@ pub(crate) mod responder;
 pub(crate) mod route;
 pub(crate) mod shipped;
 pub(crate) mod stale_pings;
+pub(crate) mod tally;

@@ -56,6 +56,11 @@ impl UnendedLink {
         self.whole.size() + self.void.len()
     }
 
+    /// The number of the last round that it has opened.
+    pub(crate) fn last_round(&self) -> u64 {
+        round_number(self.number(), self.rounds.saturating_sub(1))
+    }
+
     /// Whether another round has a number.
     pub(crate) fn has_room(&self) -> bool {
         self.rounds < MAX_ROUNDS
@@ -148,6 +153,12 @@ impl Link {
     /// Whether it is one round of a link.
     pub fn is_round(&self) -> bool {
         split_round_number(self.number).is_some()
+    }
+
+    /// How many of the parts of `ledger` are committed.
+    pub(crate) fn committed_parts(&self, ledger: Name) -> u32 {
+        let parts = self.place_of(ledger).into_iter().flat_map(|place| &self.candidates[place].parts);
+        parts.filter(|&&at| self.bundles[at as usize].decision == Decision::Committed).count() as u32
     }
 
     /// As [`Link::check_vote`], for a round.

@@ -5,11 +5,12 @@
 //! about the present, by a hash or at `latest` or `finalized`, waits until no such part could change its answer.
 //! A question about a numbered block never waits: that block will not change.
 
+mod awaited;
 mod cursors;
 mod history;
-mod pauses;
 mod state;
 
+pub(crate) use awaited::FirstHolds;
 use bytes::Bytes;
 pub(crate) use cursors::{Cursors, Logged};
 use sb_eth::{Answer, Heads, Info, Query, Unanswerable};

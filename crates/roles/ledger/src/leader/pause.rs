@@ -1,5 +1,5 @@
-//! A client's read is answered only at a moment when its keys have no open part. Where rounds overlap, a busy key may never
-//! have such a moment. So the leader makes one: it holds back the builder's reads until the open parts are settled.
+//! Where rounds overlap, a busy key may always have an open part, and not every read can [pass](super::tallies) those. For
+//! one that has waited long, the leader holds back the builder's reads until the open parts are settled.
 //!
 //! Journal: journal/reading-busy-keys.md.
 

@@ -10,7 +10,12 @@ use sb_host::Point;
 use sb_protocol::{Address, NodeId};
 use sb_replica::ProposalId;
 
-use super::{Context, nonces::SavedNonces, readers::patience_ms};
+use super::{
+    Context,
+    nonces::SavedNonces,
+    readers::patience_ms,
+    tallies::{Arrival, Moment},
+};
 use crate::{
     LedgerCommand,
     engine::{Queried, Reply},
@@ -40,6 +45,7 @@ struct Query {
     call: Call,
     question: Bytes,
     cost: u16,
+    arrival: Arrival,
     /// Whether its first try was too short.
     is_slow: bool,
     /// The uptime at which its patience ends.
@@ -60,19 +66,34 @@ pub(super) struct Queries {
     owed_us: u64,
     counted_ms: u64,
     saved_nonces: SavedNonces,
+    /// Present only while queries are asked at one.
+    moment: Option<Moment>,
 }
 
 impl Queries {
-    pub(super) fn take(&mut self, cx: &mut Context, call: Call, question: Bytes, cost: u16) {
+    pub(super) fn take(
+        &mut self,
+        cx: &mut Context,
+        call: Call,
+        question: Bytes,
+        cost: u16,
+        arrival: Arrival,
+    ) {
         let until_ms = cx.host.uptime_ms() + patience_ms(cx);
         self.due_ms.get_or_insert(until_ms);
-        self.start(cx, Query { call, question, cost, is_slow: false, until_ms });
+        self.start(cx, Query { call, question, cost, arrival, is_slow: false, until_ms });
     }
 
     /// The questions that wait for open parts, each with the uptime at which its patience ends.
     pub(super) fn in_doubt(&self) -> impl Iterator<Item = (u64, Call, &[u8])> {
         let in_doubt = self.waiting.iter().filter(|(_, trouble)| *trouble == Trouble::InDoubt);
         in_doubt.map(|(query, _)| (query.until_ms, query.call, &query.question[..]))
+    }
+
+    /// When the first of those came.
+    pub(super) fn oldest_in_doubt(&self) -> Option<Arrival> {
+        let in_doubt = self.waiting.iter().filter(|(_, trouble)| *trouble == Trouble::InDoubt);
+        in_doubt.map(|(query, _)| query).min_by_key(|query| query.until_ms).map(|query| query.arrival)
     }
 
     pub(super) fn was_cut(&mut self, cx: &mut Context) {
@@ -85,6 +106,14 @@ impl Queries {
         mem::take(&mut self.waiting).into_iter().for_each(|(query, _)| self.start(cx, query));
     }
 
+    /// The same at a `moment`. That ends with the next entry, so the queue gets its turn now.
+    pub(super) fn pass(&mut self, cx: &mut Context, moment: Moment) {
+        self.moment = Some(moment);
+        self.retry(cx);
+        self.ask_queued(cx);
+        self.moment = None;
+    }
+
     pub(super) fn noted(&mut self, cx: &mut Context, proposal_id: Option<ProposalId>) {
         if let Some((_, query)) = self.noting.pop_front_if(|(logged, _)| Some(*logged) == proposal_id) {
             self.ask(cx, query);
@@ -93,17 +122,21 @@ impl Queries {
 
     pub(super) fn advance(&mut self, cx: &mut Context) -> u64 {
         let Some(due_ms) = self.due_ms else { return u64::MAX };
+        self.ask_queued(cx);
+        if due_ms <= self.counted_ms {
+            self.give_up_overdue(cx);
+        }
+        let refilled_ms = self.counted_ms + self.owed_us.saturating_sub(BURST_US) / US_PER_MS + 1;
+        self.due_ms.unwrap_or(u64::MAX).min(if self.queued.is_empty() { u64::MAX } else { refilled_ms })
+    }
+
+    fn ask_queued(&mut self, cx: &mut Context) {
         self.count_budget(cx);
         while self.owed_us < BURST_US
             && let Some(query) = self.queued.pop()
         {
             self.ask(cx, query);
         }
-        if due_ms <= self.counted_ms {
-            self.give_up_overdue(cx);
-        }
-        let refilled_ms = self.counted_ms + self.owed_us.saturating_sub(BURST_US) / US_PER_MS + 1;
-        self.due_ms.unwrap_or(u64::MAX).min(if self.queued.is_empty() { u64::MAX } else { refilled_ms })
     }
 
     fn count_budget(&mut self, cx: &Context) {
@@ -130,8 +163,12 @@ impl Queries {
 
     fn ask(&mut self, cx: &mut Context, query: Query) {
         let max_work_us = if query.is_slow { u64::MAX } else { FIRST_TRY_US };
-        let Queried { reply, work_us, has_read_time } =
-            cx.core().engine().query(cx.store(), &query.question, max_work_us);
+        let (engine, awaited) =
+            (cx.core().engine(), self.moment.as_ref().and_then(|it| it.awaited_by(query.arrival)));
+        let Queried { reply, work_us, has_read_time } = match awaited {
+            Some(last_round) => engine.query_awaiting(cx.store(), &query.question, max_work_us, last_round),
+            None => engine.query(cx.store(), &query.question, max_work_us),
+        };
         self.owed_us += work_us;
         // It could pass a deadline that ended during an outage. The next cut brings the time up to date, or marks it stale.
         if has_read_time && is_last_cut_old(cx) {
@@ -142,7 +179,11 @@ impl Queries {
         {
             let request = Request::Query { question: query.question.clone(), cost: query.cost };
             let found = Response::Queried { as_of: cx.core().compared_as_of(), answer: answer.clone() };
-            cx.cross_check(query.call, request.clone(), &found, Some(request));
+            let question = awaited.map_or(request.clone(), |last_round| {
+                cx.host.reach(Point::ReadByTally);
+                Request::QueryAwaiting { question: query.question.clone(), last_round }
+            });
+            cx.cross_check(query.call, question, &found, Some(request));
         }
         self.act_on(cx, query, reply);
     }

@@ -56,6 +56,14 @@ pub(super) struct LinkOfRounds {
     pub(super) end: Option<Ending>,
 }
 
+/// How far a round, or a link without rounds, has been settled.
+pub(crate) struct RoundSoFar {
+    pub(crate) link: LinkAt,
+    /// How many of its parts have landed.
+    pub(crate) landed: u32,
+    pub(crate) is_open: bool,
+}
+
 /// The id of a part that a round has accepted, and what has become of it.
 pub(super) type Place = (BundleId, Decision);
 
@@ -121,6 +129,20 @@ impl LedgerState {
     /// The link of the last round that it has voted on.
     pub(super) fn last_link_of_rounds(&self) -> Option<LinkAt> {
         self.rounds.last_vote.as_ref().map(|it| it.round.whole())
+    }
+
+    /// The number of that round, or 0.
+    pub(crate) fn last_round_number(&self) -> u64 {
+        self.rounds.last_vote.as_ref().map_or(0, |it| it.round.number)
+    }
+
+    /// Those of each block from its first that has open parts, oldest first.
+    pub(crate) fn rounds_so_far(&self) -> impl Iterator<Item = RoundSoFar> {
+        self.head.unsettled.values().flatten().map(|section| RoundSoFar {
+            link: section.link,
+            landed: section.parts.iter().filter(|part| part.decision == Decision::Committed).count() as u32,
+            is_open: section.settled_at_ms.is_none(),
+        })
     }
 
     /// Whether the open block can take this `round`. Once it cannot, it never can again.

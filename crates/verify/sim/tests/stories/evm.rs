@@ -801,7 +801,7 @@ fn a_word_that_every_round_changes_can_be_read() {
         let paid = auditor.finish_read(&mut story, read).expect("it is not in doubt").value / PRICE;
         assert!(paid.abs_diff(sent) < 60, "a read that came after {sent} sales has waited for {paid}");
     }
-    assert!(story.times_reached(Point::PausedForRead) > 0);
+    assert!(story.times_reached(Point::ReadByTally) > 0);
     assert_eq!(story.tally(&ids), [("applied", 300)].into());
     assert_eq!(auditor.check(&mut story), []);
 }

@@ -12,6 +12,7 @@ use sb_store::{Store, StoreError, StreamId, Table};
 
 use super::{
     early::Traces,
+    followed::Followed,
     references::{Remembered, Sweep},
 };
 use crate::engine::EarlyShown;
@@ -29,6 +30,7 @@ pub(super) struct Values {
     cells_bytes: u64,
     /// Each key written since [`Values::fold_writes`], followed by its new value.
     writes: Vec<u8>,
+    pub(super) followed: Followed,
 }
 
 impl Values {
@@ -44,6 +46,7 @@ impl Values {
             cells_bytes: size_of_all(&cells),
             cells,
             writes: Vec::new(),
+            followed: Followed::default(),
         })
     }
 
@@ -100,6 +103,7 @@ impl Values {
     }
 
     fn note_write(&mut self, key: &Key, number: u64, bytes: &[u8]) {
+        self.followed.note_write(key);
         self.writes.extend_from_slice(&key.0);
         self.writes.extend_from_slice(&number.to_be_bytes());
         self.writes.extend_from_slice(bytes);

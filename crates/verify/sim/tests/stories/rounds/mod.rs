@@ -1,5 +1,6 @@
 //! Links that are made of rounds. Journal: journal/rounds-in-the-model.md.
 
+mod busy_keys;
 mod carts;
 mod changes;
 mod cuts;

@@ -256,13 +256,14 @@ fn rounds_begin_to_overlap_at_any_moment_at_which_the_format_is_switched() {
 }
 
 /// Reads the shop's balance, which has an open part at every moment, while the tickets' disks take this much longer.
-fn read_a_key_that_every_round_credits(disk_ms: u64) {
+fn read_a_busy_key(disk_ms: u64, also_in_each_turn: impl Fn(&mut Scene)) {
     let mut scene = Scene::new(0);
     scene.slow_down_tickets(disk_ms);
     scene.keep_buying(1000);
     let mut reads = Vec::new();
     for turn in 0..150 {
         scene.buy_another();
+        also_in_each_turn(&mut scene);
         scene.story.wait_ms(20);
         if turn % 10 == 0 && turn < 100 {
             let ids = scene.sent.clone();
@@ -281,14 +282,19 @@ fn read_a_key_that_every_round_credits(disk_ms: u64) {
 
 #[test]
 fn a_key_that_every_round_credits_can_be_read() {
-    tell_each([20, 50], read_a_key_that_every_round_credits);
+    tell_each([20, 50, 100], |disk_ms| read_a_busy_key(disk_ms, |_| ()));
+}
+
+#[test]
+fn a_key_that_every_round_of_a_slow_ledger_credits_can_be_read() {
+    read_a_busy_key(250, |_| ());
 }
 
 /// Known issue 890.
 #[test]
 #[should_panic(expected = "it is not in doubt")]
-fn a_key_that_every_round_of_a_slow_ledger_credits_can_be_read() {
-    read_a_key_that_every_round_credits(250);
+fn a_key_that_slow_and_quick_bundles_both_keep_crediting_can_be_read() {
+    read_a_busy_key(100, |scene| _ = scene.pay(0, 1, &[CASH, FEES]));
 }
 
 /// The slow ledger has yet to hold the bundle, and denies it after a single has been told. So a read that came before
