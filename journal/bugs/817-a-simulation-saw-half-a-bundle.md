@@ -27,7 +27,14 @@ The part must succeed on those, as it would beside open parts. So the bundle suc
 
 **Tests.** `a_simulation_does_not_spend_money_twice_that_moves_there_and_back`, `a_simulation_succeeds_while_its_balances_keep_changing_above_its_need`.
 
-## What is left
+## Several EVM ledgers
 
-Two EVM ledgers are still only asked twice. An EVM leader would have to keep the claims of the part's run, and fit them again after each cut and settling. That was not built.
-`a_simulation_does_not_spend_money_twice_that_moves_between_two_evm_ledgers_and_back` is expected to fail.
+Two EVM ledgers were still only asked twice. The plan was to keep the claims of the part's run, and fit them again after each cut. Running the part again is simpler, and needs nothing new of the engine.
+
+**Fix, from format 12.** All EVM ledgers but one watch the part's answer. The leader runs it again after each entry that runs singles or holds parts. An answer holds whichever way the open parts go, so a settling cannot change it.
+The watch fails if the answer changes, or is ever in doubt. The remaining ledger is asked meanwhile, and can wait for its open parts. So the ledgers take turns in that role over the three tries.
+
+**Cost.** A success on several EVM ledgers takes four round trips in place of two. Those runs come out of the budget of queries, and may overdraw it by 20 ms.
+If open parts keep getting in the part's way on two of its EVM ledgers, the simulation is in doubt, where it used to wait for a gap on each. That was reasoned, and not measured.
+
+**Tests.** `a_simulation_does_not_spend_money_twice_that_moves_between_two_evm_ledgers_and_back`, which was an expected failure, and `a_simulation_on_two_evm_ledgers_succeeds_while_every_round_pays_its_shop`.

@@ -83,7 +83,9 @@ impl Request {
             Self::Check { ids, .. } | Self::Judge { ids, .. } | Self::JudgeAhead { ids } => {
                 is_builder && ids.len() <= Self::MAX_LINK_WEIGHT
             }
-            Self::Query { question, .. } => is_gateway && question.len() <= Self::MAX_QUESTION_BYTES,
+            Self::Query { question, .. } | Self::WatchQuery { question, .. } => {
+                is_gateway && question.len() <= Self::MAX_QUESTION_BYTES
+            }
             Self::Recall(ids) => is_builder && ids.len() <= Self::MAX_IDS,
             // The number goes into a header, and every JSON reader must hold it exactly.
             Self::Offer { number, first, parts, .. } => {

@@ -47,6 +47,7 @@ impl Request {
                 Self::Query { question, cost } => {
                     usize::from(Self::LOOK_UP_COST.max(*cost)) + question.len() / 64
                 }
+                Self::WatchQuery { question, .. } => usize::from(Self::LOOK_UP_COST) + question.len() / 64,
                 // Its signature is checked on the core thread.
                 Self::Cancel(_) => 128,
                 Self::PartProof(_) | Self::Place(_) | Self::CommitProof(_) => 512,

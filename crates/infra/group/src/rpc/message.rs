@@ -228,6 +228,9 @@ pub enum Request {
     LookSettled(Vec<Key>),
     /// From format 12, only in that of a `Query`: no round after the one numbered `last_round` puts that `question` in doubt.
     QueryAwaiting { question: Bytes, last_round: u64 },
+    /// From format 12: as a `Watch`, for the answer to a `Query`. Its `Watched` gives that answer if it never changed, and was
+    /// never in doubt.
+    WatchQuery { token: u64, question: Bytes },
 }
 
 impl Request {
@@ -299,7 +302,7 @@ pub enum Response {
     /// To `Read`, `Check` or `Offer`: the ledger is not at that base, and has not sealed that candidate. To `Round`: its
     /// last vote is not on that round, and it can never take it. A block takes only rounds, or only batches.
     Missed,
-    /// To `Pass`, `Settle`, `End`, `Watch` or `Tally`.
+    /// To `Pass`, `Settle`, `End`, `Watch`, `WatchQuery` or `Tally`.
     Done,
     /// There is no answer.
     Trouble(Trouble),

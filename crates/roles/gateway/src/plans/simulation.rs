@@ -1,8 +1,8 @@
 //! `sb_simulate`: what each of a bundle's parts would do now.
 //!
 //! Ledgers answer at different moments, so one may show a bundle that another does not yet. A part's failure was true at its
-//! moment. But a success on several ledgers must hold at one moment. So the ledgers that show keys then watch them, the
-//! others are asked again meanwhile, and each watched part must succeed on all that its keys have been.
+//! moment. But a success on several ledgers must hold at one moment. So the ledgers then watch their parts' keys or
+//! verdicts, and each watched part must succeed throughout. One ledger that gives verdicts is only asked again meanwhile.
 //! Before format 12 no ledger watches, and all are asked again.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use sb_client::{
     ApiError,
     api::{Reply, Simulation},
 };
-use sb_execution::{Footprint, Key, PartKeys, Rules, Verdict, kinds::review_refunds};
+use sb_execution::{Footprint, PartKeys, Rules, Verdict, kinds::review_refunds};
 use sb_group::{Request, Response};
 use sb_protocol::{AsOf, Bundle, Failure, Name, Network, Reason, Veto};
 
@@ -73,9 +73,14 @@ impl Simulator {
     }
 
     /// The parts that are watched, each with the token of this try.
+    ///
+    /// A watch fails on any open part that is in the way, while a question can wait for that. So the ledgers that give
+    /// verdicts take turns to be the one that is asked.
     fn watched(&self) -> impl Iterator<Item = (Part, u64)> {
-        let shown = self.parts().filter(|part| matches!(part.runner, Runner::Gateway { .. }));
-        shown.filter_map(|part| Some((part, self.token?.wrapping_add(self.tries_left))))
+        let judges = Vec::from_iter(self.parts().filter(|part| matches!(part.runner, Runner::Ledger)));
+        let asked = judges.iter().cycle().nth(self.tries_left as usize).map(|part| part.ledger);
+        let others = self.parts().filter(move |part| Some(part.ledger) != asked);
+        others.filter_map(|part| Some((part, self.token?.wrapping_add(self.tries_left))))
     }
 
     fn begin(mut self) -> Plan {
@@ -110,15 +115,15 @@ impl Simulator {
             }
             self.success = Some(first);
         }
-        let watch = |(part, token): (Part, u64)| (part.ledger, Request::Watch { token, keys: part.keys() });
+        let watch = |(part, token): (Part, u64)| (part.ledger, part.watch(&self.bundle, token));
         let questions = self.watched().map(watch).collect();
         let sequel = move |heard: Vec<Heard>| {
             // One that has not said so may begin to watch too late.
             if !heard.iter().all(|it| matches!(it, Ok(Response::Done))) {
                 return Ok(self.abandon_watches(&heard));
             }
-            let unwatched =
-                self.parts().filter(|it| self.token.is_none() || matches!(it.runner, Runner::Ledger));
+            let watched = Vec::from_iter(self.watched().map(|(part, _)| part.ledger));
+            let unwatched = self.parts().filter(|part| !watched.contains(&part.ledger));
             let questions = unwatched.map(|part| (part.request(&self.bundle), part)).collect();
             Ok(self.look(questions, Self::end_watches))
         };
@@ -137,7 +142,7 @@ impl Simulator {
         Ok(self.look(questions, |mut simulator| {
             let watched = simulator.looks.pop().expect("it has just looked");
             let result = judge(&simulator.config.network, &simulator.bundle, watched);
-            // No second replica has checked those views, so no failure is told by them.
+            // No second replica has checked those answers, so no failure is told by them.
             if result.is_ok_and(|it| it.failure.is_none()) {
                 simulator.conclude()
             } else {
@@ -235,15 +240,20 @@ impl Part {
         Self { ledger, runner: Runner::Gateway { rules, footprint, keys } }
     }
 
-    fn keys(&self) -> Vec<Key> {
-        let Runner::Gateway { footprint, .. } = &self.runner else { return Vec::new() };
-        footprint.keys().to_vec()
-    }
-
     fn request(&self, bundle: &Bundle) -> Request {
         match &self.runner {
-            Runner::Gateway { .. } => Request::Look { keys: self.keys(), patient: true },
+            Runner::Gateway { footprint, .. } => {
+                Request::Look { keys: footprint.keys().to_vec(), patient: true }
+            }
             Runner::Ledger => evm::simulation_request(bundle),
+        }
+    }
+
+    fn watch(&self, bundle: &Bundle, token: u64) -> Request {
+        match self.request(bundle) {
+            Request::Look { keys, .. } => Request::Watch { token, keys },
+            Request::Query { question, .. } => Request::WatchQuery { token, question },
+            _ => unreachable!("a part is asked about in one of these ways"),
         }
     }
 

@@ -130,6 +130,23 @@ impl Queries {
         self.due_ms.unwrap_or(u64::MAX).min(if self.queued.is_empty() { u64::MAX } else { refilled_ms })
     }
 
+    /// Answers a `question` out of turn, unless an open part could change the answer. It is no use later, so it may overdraw
+    /// the budget by one more burst.
+    pub(super) fn ask_now(&mut self, cx: &Context, question: &[u8]) -> Result<Bytes, Trouble> {
+        self.count_budget(cx);
+        if self.owed_us >= 2 * BURST_US {
+            return Err(Trouble::Unavailable);
+        }
+        let Queried { reply, work_us, .. } = cx.core().engine().query(cx.store(), question, u64::MAX);
+        self.owed_us += work_us;
+        match reply {
+            Reply::Now(answer) if answer.len() <= Request::answer_bytes_for(Request::LOOK_UP_COST) => {
+                Ok(answer)
+            }
+            _ => Err(Trouble::InDoubt),
+        }
+    }
+
     fn ask_queued(&mut self, cx: &mut Context) {
         self.count_budget(cx);
         while self.owed_us < BURST_US

@@ -101,9 +101,8 @@ fn a_crowd_of_simulations_puts_none_in_doubt_and_leaves_no_watches() {
     assert_eq!(errors(&mut story, &wide_on_fees, 220), [], "watches were left on the other");
 }
 
-/// Known issue 817. An EVM ledger watches nothing. Bundles move Ann's money there and back.
+/// Bundles move Ann's money there and back.
 #[test]
-#[should_panic(expected = "it has succeeded on a state that never was")]
 fn a_simulation_does_not_spend_money_twice_that_moves_between_two_evm_ledgers_and_back() {
     let mut network = Story::network(&THREE_LEDGERS[..2]);
     network.ledgers.iter_mut().for_each(|it| it.kind = sb_protocol::action::kind::EVM);
@@ -142,4 +141,26 @@ fn a_simulation_does_not_spend_money_twice_that_moves_between_two_evm_ledgers_an
         story.answer::<Simulate>(call).unwrap().failure.is_some(),
         "it has succeeded on a state that never was"
     );
+}
+
+#[test]
+fn a_simulation_on_two_evm_ledgers_succeeds_while_every_round_pays_its_shop() {
+    let mut network = Story::network(&THREE_LEDGERS[..2]);
+    network.ledgers.iter_mut().for_each(|it| it.kind = sb_protocol::action::kind::EVM);
+    let mut story = Story::start(0, network, Story::genesis(8, 1000));
+    story.wait_ms(2000);
+    story.members(FEES).into_iter().for_each(|id| story.slow_disk(id, 30));
+    story.delay(NodeId::gateway(1), 30);
+    let mut calls = Vec::new();
+    for turn in 0..100 {
+        let payment = story.sign_payment(&Story::user(1 + turn % 7), 60, &[CASH, FEES]);
+        story.begin(0, sb_client::api::SendBundle { bundle: payment.into() });
+        let bundle = story.sign_payment(&Story::user(0), 60, &[CASH, FEES]).bundle;
+        calls.push(story.begin(1, Simulate { bundle }));
+        story.wait_ms(20);
+    }
+    for call in calls {
+        assert_eq!(story.answer::<Simulate>(call).map(|it| it.failure), Ok(None));
+    }
+    assert!(story.balance(CASH, Story::SHOP).unwrap() > 50, "the story needs the payments");
 }

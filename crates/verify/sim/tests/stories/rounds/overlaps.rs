@@ -294,7 +294,7 @@ fn a_key_that_every_round_of_a_slow_ledger_credits_can_be_read() {
 #[test]
 #[should_panic(expected = "it is not in doubt")]
 fn a_key_that_slow_and_quick_bundles_both_keep_crediting_can_be_read() {
-    read_a_busy_key(100, |scene| _ = scene.pay(0, 1, &[CASH, FEES]));
+    read_a_busy_key(250, |scene| _ = scene.pay(0, 1, &[CASH, FEES]));
 }
 
 /// The slow ledger has yet to hold the bundle, and denies it after a single has been told. So a read that came before
