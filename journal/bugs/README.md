@@ -372,3 +372,4 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A lapsed cart held up its seat](930-a-lapsed-cart-held-up-its-seat.md)
 - [An overload that proved itself](an-overload-that-proved-itself.md)
 - [A full machine carries less since rounds overlap](934-a-full-machine-carries-less.md)
+- [After a restore, viem heard nothing until the chain was as long as before](1041-viem-was-deaf-after-a-restore.md)

@@ -80,6 +80,9 @@ pub enum Query {
     /// [`Answer::Word`]: 0 if another poll of the `filter` has told what this one has found, and otherwise 1, once its
     /// cursor has moved. From [`since::LOGGED_CURSORS`](sb_protocol::format::since::LOGGED_CURSORS).
     MoveCursor { filter: B256, wanted: CursorMove },
+    /// [`Answer::Word`]: the block after which to go on for a watcher that has heard all up to the block `heard`. That is an
+    /// earlier one if only a chain that was given up can have had `heard`. From the same format.
+    ResumeAfter { heard: u64 },
 }
 
 /// One poll's move of its filter's cursor.

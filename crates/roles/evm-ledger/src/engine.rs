@@ -38,7 +38,7 @@ pub(crate) struct EvmEngine {
     pub(crate) links: Links,
     pub(crate) cursors: Cursors,
     pub(crate) first_holds: FirstHolds,
-    slot_ms: u64,
+    pub(crate) slot_ms: u64,
     /// The hash of a block that this command has stored.
     stored: Option<B256>,
 }
@@ -319,7 +319,7 @@ impl Engine for EvmEngine {
 
     fn went_back(&mut self) {
         if self.evm.config().format >= sb_protocol::format::since::LOGGED_CURSORS {
-            self.cursors.mark_replaced();
+            self.cursors.mark_replaced(self.blocks.tip().latest);
         }
     }
 

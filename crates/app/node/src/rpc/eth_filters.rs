@@ -111,11 +111,21 @@ struct Chain<'a> {
 impl Chain<'_> {
     async fn install(
         &self,
-        wanted: EthSubscription,
-        after: Option<u64>,
+        mut wanted: EthSubscription,
+        mut after: Option<u64>,
         arrival: Arrival,
     ) -> Result<Json, CallError> {
         let mut start = self.block(newest_for(&wanted), arrival).await?;
+        // After a restore, viem asks to go on from the last log that it had of the replaced chain.
+        if let (Some(heard), EthSubscription::Logs(logs)) =
+            (after.filter(|&it| it > start.number()), &mut wanted)
+        {
+            let resumed = self
+                .read::<U256>(EthMethod::ResumeAfter(heard), Arrival::now())
+                .await?
+                .saturating_to::<u64>();
+            (after, logs.from) = (Some(resumed), At::Number(resumed.saturating_add(1)));
+        }
         if let Some(after) = after.filter(|&after| after < start.number()) {
             start = self.block(At::Number(after), Arrival::now()).await?;
         }

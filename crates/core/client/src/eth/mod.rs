@@ -111,6 +111,8 @@ pub enum EthMethod {
         filter: B256,
         wanted: sb_eth::CursorMove,
     },
+    /// For a new filter. See [`sb_eth::Query::ResumeAfter`].
+    ResumeAfter(u64),
     /// Any other read, with room for an answer of any length. Without this, one whose answer is unusually long
     /// fails as [over a limit](crate::ApiError::OverLimit).
     AtLength(Box<Self>),

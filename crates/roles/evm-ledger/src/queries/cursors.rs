@@ -6,7 +6,7 @@
 use std::{cell::RefCell, collections::BTreeMap};
 
 use alloy_primitives::{B256, U256};
-use sb_eth::{Answer, CursorMove};
+use sb_eth::{Answer, BlockTime, CursorMove};
 use sb_ledger::engine::{Queried, Reply};
 use sb_protocol::wire;
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 const CURSORS_PER_GENERATION: usize = 1 << 15;
 /// What logging a move counts for in the budget of queries, which so bounds how many strangers can have logged.
 const MOVE_US: u64 = 100;
+/// So many blocks after a recovery may still have a time from before it.
+const UNDATED_BLOCKS: u64 = 2;
 
 /// A bounded map: the newer generation, and the older.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,13 +49,13 @@ pub(crate) struct Logged {
     moves: Recent<B256, CursorMove>,
     /// The tokens of the latest moves of all filters. With the budget of queries, each stays for 13 s at least.
     tokens: Recent<u64, ()>,
-    /// Whether a recovery has ever given up entries. A filter that has no move may then have been installed in those.
-    has_gone_back: bool,
+    /// The last block that was left when a recovery last gave up entries. A filter with no move may have been installed in those.
+    went_back_to: Option<BlockTime>,
 }
 
 impl Logged {
     pub(crate) fn is_empty(&self) -> bool {
-        !self.has_gone_back && self.moves.0.iter().all(BTreeMap::is_empty)
+        self.went_back_to.is_none() && self.moves.0.iter().all(BTreeMap::is_empty)
     }
 }
 
@@ -74,7 +76,7 @@ impl Cursors {
         let mut heard = self.heard.borrow_mut();
         let known = heard.get(&filter).copied().max(self.logged.moves.get(&filter).map(|last| last.to));
         let cursor = at_least.max(known.unwrap_or_default());
-        if cursor.is_zero() && self.logged.has_gone_back {
+        if cursor.is_zero() && self.logged.went_back_to.is_some() {
             return CursorMove::REPLACED;
         }
         heard.insert(filter, cursor);
@@ -99,9 +101,18 @@ impl Cursors {
         Reply::Unchecked(wire::encode(&Answer::Word(U256::from(may_tell))).into()).into()
     }
 
-    /// Each filter may have told of blocks that a recovery has given up.
-    pub(crate) fn mark_replaced(&mut self) {
-        (self.logged.has_gone_back, self.logged.tokens) = (true, Recent::default());
+    /// See [`sb_eth::Query::ResumeAfter`]. The chain that was given up had at most a block for each slot that this one lacks.
+    pub(super) fn resume_after(&self, heard: u64, latest: BlockTime, slot_ms: u64) -> u64 {
+        let Some(fork) = self.logged.went_back_to.filter(|_| heard > latest.number) else { return heard };
+        let (made, passed_s) =
+            (latest.number.saturating_sub(fork.number), latest.timestamp.saturating_sub(fork.timestamp));
+        let lacking = ((passed_s + 1) * 1000).div_ceil(slot_ms).saturating_sub(made);
+        if made <= UNDATED_BLOCKS || heard <= fork.number + lacking { fork.number } else { heard }
+    }
+
+    /// Each filter may have told of blocks that a recovery has given up, after the `last` that is left.
+    pub(crate) fn mark_replaced(&mut self, last: BlockTime) {
+        (self.logged.went_back_to, self.logged.tokens) = (Some(last), Recent::default());
         let moves = self.logged.moves.0.iter_mut().flat_map(BTreeMap::values_mut);
         moves.for_each(|last| last.to = last.to.max(CursorMove::REPLACED));
     }
@@ -120,6 +131,20 @@ impl Cursors {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_watcher_of_the_chain_that_was_given_up_goes_back_to_where_it_forked() {
+        let mut cursors = Cursors::new(Logged::default());
+        let (fork, latest) =
+            (BlockTime { number: 50, timestamp: 1000 }, BlockTime { number: 60, timestamp: 1100 });
+        assert_eq!(cursors.resume_after(80, latest, 1000), 80);
+        cursors.mark_replaced(fork);
+        assert_eq!(
+            [55, 60, 61, 140, 150].map(|it| cursors.resume_after(it, latest, 1000)),
+            [55, 60, 50, 50, 150]
+        );
+        assert_eq!(cursors.resume_after(140, fork, 1000), 50);
+    }
 
     #[test]
     fn a_cursor_only_rises_and_is_forgotten_only_while_it_is_idle() {

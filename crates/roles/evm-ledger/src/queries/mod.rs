@@ -59,6 +59,10 @@ impl EvmEngine {
                 let is_logged = self.evm.config().format >= since::LOGGED_CURSORS;
                 return self.cursors.ask_to_move(filter, wanted, is_logged);
             }
+            Query::ResumeAfter { heard } => {
+                let after = self.cursors.resume_after(heard, self.blocks.tip().latest, self.slot_ms);
+                Reply::Unchecked(wire::encode(&Answer::Word(alloy_primitives::U256::from(after))).into())
+            }
             Query::UsedNonces(nonces) => self.used_nonces(&nonces),
             Query::HasLanded { hash } => self.has_landed(store, hash),
         };
@@ -97,6 +101,7 @@ pub(crate) fn denial(question: &[u8]) -> Option<Bytes> {
         | Query::TransactionAt { .. }
         | Query::RaiseCursor { .. }
         | Query::MoveCursor { .. }
+        | Query::ResumeAfter { .. }
         | Query::Logs(_) => return None,
     };
     Some(wire::encode(&answer).into())

@@ -103,6 +103,10 @@ pub(super) fn plan(host: &mut dyn Host, chain: Chain, method: EthMethod) -> Plan
             chain.read(Query::RaiseCursor { filter, at_least: wanted.to }, move |_| word(Answer::Word(U256::ONE)))
         }
         EthMethod::MoveCursor { filter, wanted } => chain.read(Query::MoveCursor { filter, wanted }, word),
+        EthMethod::ResumeAfter(heard) if host.format() < since::LOGGED_CURSORS => {
+            chain.read(Query::Heads, move |_| word(Answer::Word(U256::from(heard))))
+        }
+        EthMethod::ResumeAfter(heard) => chain.read(Query::ResumeAfter { heard }, word),
         EthMethod::AtLength(read) => plan(host, Chain { is_read_at_length: true, ..chain }, *read),
         EthMethod::Send(_) | EthMethod::SendForReceipt(_) => unreachable!("these are no reads"),
     }
