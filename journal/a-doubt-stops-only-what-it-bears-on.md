@@ -23,7 +23,7 @@ The options below were reasoned about, and only the chosen ones were built.
 | The node writes to the host through a pipe. | No. A host that is paused would fill the pipe and stall its nodes. |
 | The node writes to a file in memory that the host holds. | Chosen. It is the node's standard input, so no option is needed that the last release would refuse. |
 
-A memento is handed to one process only. A process that leaves none may be of an older release, and may have written more.
+A memento lasts until a process has not taken it over. That one may be of an older release, and may have written more.
 
 ## Why a reboot needs the operator
 

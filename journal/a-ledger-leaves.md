@@ -31,4 +31,4 @@ It then cuts the power, changes a key, adds a ledger, backs up, restores, and bu
 
 - The archives keep their last copy of the ledger for good. It does not grow.
 - Archives from before the closing can be restored with an operator's folder from after it. The others then go back and the leaver does not.
-- The leaver's key is not bounded as a retired one is, so it can still sign receipts of its own singles.
+- An owner's key is [not retired when its ledger leaves](bugs/962-a-leavers-key-had-no-bound.md).

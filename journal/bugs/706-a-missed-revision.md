@@ -27,5 +27,5 @@ This fix hid the deliberate bug `release-by-own-file`, whose leader now fetched 
 
 ## What is left
 
-The revision enters the group's log, and not the host's file, so `status` asks for `admin finish` until that has run. A gateway that missed a revision, and a replica that missed a secret, still need that command.
+The revision enters the group's log, and not the host's file, so `status` asks for `admin finish` until that has run. A gateway that missed a revision still needs that command. A replica [gets a missed secret from its peers](842-a-replica-was-no-safe-spare.md).
 A file that has a ledger being founded, or an announced builder group, means different things to an archive and to a ledger. The ledger does not take it, and the operator's command is unfinished then anyway.

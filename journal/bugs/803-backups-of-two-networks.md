@@ -17,6 +17,10 @@
 
 **Cost.** A backup makes one more write, one more delete and about seven more listings. A restored network's first backup is a full one. After a rehearsal with an older backup, a plain restore asks for `--number` until the note is removed.
 
-**What is left.** A restore from archives does not know where the backups are, and one from a place that it cannot write to only warns. Until the restored network's first backup, such a place shows the abandoned network alone. If the newest backup is restored and the old network and its timer run on, against the manual, that looks just like a rehearsal, and a plain restore takes its later backup. A `backup` of release 0.4.0 heeds no claim.
+**The second fix.** Three restores left no trace: one from archives, one from a place that cannot be written to, and one of the newest backup while the old timer ran on.
+Every restore now notes the network that it was made from, too, and writes its notes into the new operator's folder as well. A plain `restore` reads both.
+So the cost that we had refused is now paid: after any rehearsal, a plain restore asks for `--number` until the note is removed. The place sees the same in a rehearsal and in a recovery, and only one of the two mistakes loses data.
 
-**Tests.** `a_slow_backup_keeps_its_number_and_its_objects_while_another_network_takes_several`, `a_number_that_two_networks_share_restores_neither_unasked`, `a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up` and `networks_that_begin_at_once_never_share_a_number`. `a_network_that_is_abandoned_for_its_newest_backup_and_backs_up_again_is_not_restored_unasked` is expected to fail.
+**What is left.** If the place has no note and the restored folder is lost too, nothing has seen the restore. A `backup` of release 0.4.0 heeds no claim.
+
+**Tests.** `a_slow_backup_keeps_its_number_and_its_objects_while_another_network_takes_several`, `a_number_that_two_networks_share_restores_neither_unasked`, `a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up` and `networks_that_begin_at_once_never_share_a_number`. `a_network_that_is_abandoned_for_its_newest_backup_and_backs_up_again_is_not_restored_unasked` was expected to fail. `the_restored_operators_folder_knows_of_a_restore_that_the_backups_place_does_not` is new.

@@ -19,5 +19,7 @@ The model check is `a_replica_that_knows_its_own_disk_needs_only_a_majority`, wh
 
 **Left.** A reboot beside a dead host needs the command, and [no rule can spare it](../a-doubt-stops-only-what-it-bears-on.md#why-a-reboot-needs-the-operator). Expected failure: `a_reboot_beside_a_dead_host_needs_no_operator`.
 
-**Left, by an independent test of this fix.** If the process after a crash ends before it has written, by a second kill or a disk that is full for a moment, the memento is dropped. The node then waits as after a reboot: 7 of 7 runs.
-A new process could write the memento back as it starts. That was not tried, since it must first be shown that no process tells a peer anything before it has replaced it. No test shows this case, and no random seed uses a memento.
+**Two crashes in a row.** An independent test of this fix killed the next process before it had written, or filled its disk for a moment. The memento was dropped, and the node waited as after a reboot, in 7 of 7 runs.
+The host dropped it because the process might have been of an older release, which writes and leaves none. A process of this release now marks the memento as its own before it opens any file, and the memento stays in force until it is replaced.
+That is safe, since a process replaces it before it tells of any write. A replica writes the entries that have no receipt again in its first batch, and acknowledges nothing before that. An archive leaves one before it takes its first message.
+A process that is killed in its first millisecond still loses it. The tests are `beside_a_dead_host_a_process_that_ends_before_it_has_written_needs_no_operator`, and a start that fails in the test on real processes. No random seed uses a memento.

@@ -8,7 +8,7 @@
 
 **Fix.** It already asked each ledger with a later revision for that file, to learn the homes of bundles. It now checks the operator's seal on it, and gives out its keys. It takes nothing else from that file, and no message is new.
 
-**What remains.** The keys are old until a ledger has answered: a round trip after the first pulse, or for as long as the gateway hears no ledger. The returned host's replicas still lack their secrets, which is known issue 842a.
+**What remains.** The keys are old until a ledger has answered: a round trip after the first pulse, or for as long as the gateway hears no ledger.
 
 **Tests.** `a_gateway_that_was_down_during_a_change_of_keys_learns_the_new_key`, and `a_gateway_that_was_down_while_a_key_changed_gives_out_the_new_one` on real processes.
 

@@ -13,3 +13,12 @@
 
 **Tests.** `an_override_carries_a_wish_to_leave_but_no_charter_that_was_refused`, `a_consent_to_a_restore_is_given_again_with_other_addresses`, `a_ledger_that_comes_back_while_it_is_evicted_leaves_the_safe_way`,
 `keys_change_while_an_owner_is_away_and_its_ledger_serves_once_it_is_told`, and `a_replica_that_never_starts_is_taken_back_and_one_that_recovers_is_not_counted_twice`.
+
+## False causes, and an absent owner
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| A folder from before a change of the authority was refused with "no ready majority". | If no node answers and most show a certificate of another authority, the refusal says that. | `an_operators_folder_from_before_a_change_of_the_authority_is_refused_as_out_of_date` |
+| With one from before a change of a group's key, `restore` said that no archive has a log. | A log under an unknown key is told from none. | `a_restore_with_a_folder_from_before_a_change_of_a_key_names_that` |
+| `owner status` advised the operator's commands. | It names the owner's own, or says that only the operator can run that one. | `an_owner_is_advised_only_what_it_can_run` |
+| `add-builder-group` waited for an owner's ledger that was down (711). | It goes by the groups' standings, as other changes do. The ledger fetches the revision from its archives. | `a_builder_group_is_added_while_an_owner_is_away` |

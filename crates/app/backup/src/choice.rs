@@ -1,5 +1,6 @@
 //! Which backup a restore takes. It never chooses between networks by itself.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -10,7 +11,7 @@ use crate::format::{GivenUp, ManifestId};
 use crate::repository::{Damage, Repository};
 use crate::series::{self, Listed, numbers};
 use crate::stored::Stored;
-use crate::{Summary, folder};
+use crate::{Summary, given_up};
 
 const HOW_TO_CHOOSE: &str =
     "Choose with --number: without --accept-data-loss, that only shows the backup's cut";
@@ -22,6 +23,8 @@ pub struct Choice {
     pub number: Option<u64>,
     /// How its manifest's name begins. Up to release 0.4.0, two networks could give their backups one number.
     pub manifest: Option<String>,
+    /// The operator's folder, if one is at hand. It may know of a restore that the backups' place does not.
+    pub operator: Option<PathBuf>,
 }
 
 type Opened = (Stored, Setup, Cut);
@@ -43,7 +46,7 @@ impl Choice {
         ensure!(!twins.is_empty(), "--manifest: backup {number} in {location} has no such manifest");
         let opened = latest_of(&repository, &twins, &manifests)?;
         if self.number.is_none() {
-            check_undisputed(&repository, &opened)?;
+            check_undisputed(&repository, &opened, self.operator.as_deref())?;
         }
         Ok(opened)
     }
@@ -90,7 +93,11 @@ fn latest_of(repository: &Arc<Repository>, twins: &[ManifestId], all: &[Manifest
 }
 
 /// Refuses the newest backup if another network holds what it lacks, or has given up what it holds.
-fn check_undisputed(repository: &Repository, (stored, setup, cut): &Opened) -> Result<()> {
+fn check_undisputed(
+    repository: &Repository,
+    (stored, setup, cut): &Opened,
+    operator: Option<&Path>,
+) -> Result<()> {
     let (location, number, authority) = (&repository.location, stored.id.number, setup.authority()?);
     let rivals = series::rivals(repository, stored.id, authority, cut)?;
     ensure!(
@@ -99,30 +106,19 @@ fn check_undisputed(repository: &Repository, (stored, setup, cut): &Opened) -> R
          which lacks some of what these hold: {}. {HOW_TO_CHOOSE}",
         numbers(&rivals)
     );
-    match repository.given_up()?.into_iter().rfind(|it| it.authority == authority && it.restored != number) {
-        None => Ok(()),
-        Some(note) => bail!(
-            "the newest backup in {location} is {number}, but backup {} has been restored, and {number} would bring \
-             back what that restore gave up. {HOW_TO_CHOOSE}. If that restore was only a rehearsal, you can also \
-             remove {} there",
-            note.restored,
-            note.path()
-        ),
-    }
-}
-
-/// Notes which networks have later backups than the one with the number `restored`, and so are given up. Until the
-/// restored network's first backup, nothing else in the place would show that.
-pub(crate) fn note_restore(repository: &Repository, restored: u64) -> Result<()> {
-    let mut later = repository.manifests()?;
-    later.retain(|id| id.number > restored);
-    let mut networks =
-        Vec::from_iter(Listed::read_all(repository, &later)?.iter().filter_map(|it| it.authority));
-    networks.sort();
-    networks.dedup();
-    networks.into_iter().try_for_each(|authority| {
-        let path = GivenUp { restored, authority }.path();
-        repository.note(path.clone())?;
-        folder::make_private(&repository.location, &path)
-    })
+    let is_against = |note: &GivenUp| note.authority == authority && note.restored != number;
+    let in_place =
+        repository.given_up()?.into_iter().rfind(is_against).map(|it| (it, format!("{} there", it.path())));
+    let in_folder = operator.map(given_up::noted_in).transpose()?.into_iter().flatten().rfind(is_against);
+    let in_folder =
+        in_folder.zip(operator).map(|(it, folder)| (it, given_up::file_in(folder).display().to_string()));
+    let Some((note, path)) = in_place.or(in_folder) else { return Ok(()) };
+    let source = match note.restored {
+        GivenUp::FROM_ARCHIVES => "its network has been restored from archives".into(),
+        restored => format!("backup {restored} has been restored"),
+    };
+    bail!(
+        "the newest backup in {location} is {number}, but {source}, and {number} would bring back what that restore \
+         gave up. {HOW_TO_CHOOSE}. If that restore was only a rehearsal, you can also remove {path}"
+    )
 }

@@ -48,7 +48,7 @@ impl<S: Source> Copy<'_, S> {
                     "{group} awaits its owner's consent, and the operator's folder has no intact `owners/{group}`: copy \
                      the one that the restore wrote there"
                 ),
-                _ => bail!("{}. See `superbuilder status`", Unrestorable::NoLog(group)),
+                _ => bail!("{}. See `superbuilder status`", catalogues.why_no_log(group)),
             }
         }
         let copied = holders.par_iter().map(|(&group, holders)| {

@@ -95,6 +95,9 @@ pub(crate) struct GivenUp {
 }
 
 impl GivenUp {
+    /// In place of a number, which no backup has.
+    pub(crate) const FROM_ARCHIVES: u64 = 0;
+
     pub(crate) fn path(self) -> String {
         format!("{GIVEN_UP}/{:010}-{}", self.restored, self.authority)
     }

@@ -25,6 +25,7 @@ mod claim;
 mod copy;
 mod folder;
 mod format;
+mod given_up;
 mod leavers;
 mod live;
 mod needed;

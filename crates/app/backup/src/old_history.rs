@@ -100,8 +100,9 @@ impl<'a> OldHistory<'a> {
                 || noted.contains(&it.hash.0)
                 || moved_before.as_ref().is_some_and(|before| !before.contains(*it))
         });
-        let rotten = own.lacking(&doubted, Depth::Whole)?.0;
-        let copied = self.fill(Lacking([&rotten[..], &own.lacking(&others, Depth::Table)?.0].concat()));
+        let rotten = own.lacking_or_unreadable(&doubted, Depth::Whole)?.0;
+        let copied =
+            self.fill(Lacking([&rotten[..], &own.lacking_or_unreadable(&others, Depth::Table)?.0].concat()));
         match copied {
             Ok(_) => noted.iter().try_for_each(|hash| repository.note_as_lacking(hash, false))?,
             Err(_) => rotten.iter().try_for_each(|it| repository.note_as_lacking(&it.hash.0, true))?,

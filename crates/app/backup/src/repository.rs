@@ -140,11 +140,11 @@ impl Repository {
         for id in manifests {
             match self.read_manifest(id) {
                 Ok(manifest) => manifest.objects().for_each(|object| _ = unneeded.remove(&object.id)),
-                Err(error) => match error.downcast()? {
+                Err(error) => match error.downcast() {
                     // A later backup has pruned since the listing, and may need objects that no manifest here names.
-                    Damage::Missing(_) => return Ok(()),
+                    Ok(Damage::Missing(_)) => return Ok(()),
                     // The next read may well succeed, so all stays that it could name.
-                    Damage::Altered(_) => unneeded.retain(|object| object.number > id.number),
+                    Ok(Damage::Altered(_)) | Err(_) => unneeded.retain(|object| object.number > id.number),
                 },
             }
         }

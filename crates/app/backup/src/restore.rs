@@ -14,12 +14,13 @@ use sb_node::{NetworkFile, OperatorFolder};
 use sb_protocol::{Departure, Name};
 use sb_store::{FrameRange, fetch};
 
+use crate::format::GivenUp;
 use crate::repository::Repository;
 use crate::stopped::ArchiveFolder;
 use crate::stored::{FrameSink, Stored};
 use crate::workers::Workers;
 use crate::{
-    Choice, Credentials, Location, OutFolder, OwnersShare, Splits, Summary, choice, leavers, needed, series,
+    Choice, Credentials, Location, OutFolder, OwnersShare, Splits, Summary, given_up, leavers, needed, series,
 };
 
 /// So many ranges of an archive's frames are written with one fsync.
@@ -207,17 +208,7 @@ impl Restorable {
         let is_new = out.fill(&note, |draft| {
             self.write(draft, addresses)?;
             self.restore_history(draft, may_lack_history)?;
-            // A place that can only be read must not hold up the restore.
-            if let Origin::Backup(stored) = &self.origin
-                && let Err(error) = choice::note_restore(&stored.repository, stored.id.number)
-            {
-                tracing::warn!(
-                    "{error:#}. So nothing there shows this restore: until the restored network has a backup there, \
-                     give any other restore --number {}",
-                    stored.id.number
-                );
-            }
-            Ok(())
+            self.note_given_up(&draft.join("operator"))
         })?;
         ensure!(
             is_new || Setup::is_laid_out(&out.path),
@@ -225,6 +216,25 @@ impl Restorable {
             out.path.display()
         );
         Ok(is_new)
+    }
+
+    /// The network that it is restored from counts too, since its timer may go on taking backups.
+    fn note_given_up(&self, operator: &Path) -> Result<()> {
+        let (restored, own) = (self.number().unwrap_or(GivenUp::FROM_ARCHIVES), self.setup.authority()?);
+        let Origin::Backup(Stored { repository, .. }) = &self.origin else {
+            return given_up::note_in_folder(operator, &[GivenUp { restored, authority: own }]);
+        };
+        let networks =
+            BTreeSet::from_iter(given_up::later_networks(repository, restored)?.into_iter().chain([own]));
+        let notes = Vec::from_iter(networks.into_iter().map(|authority| GivenUp { restored, authority }));
+        // A place that can only be read must not hold up the restore.
+        if let Err(error) = given_up::note_in_place(repository, &notes) {
+            tracing::warn!(
+                "{error:#}. So nothing there shows this restore: until the restored network has a backup there, \
+                 give any other restore the new operator's folder, or --number {restored}"
+            );
+        }
+        given_up::note_in_folder(operator, &notes)
     }
 
     fn write(&self, directory: &Path, addresses: &BTreeMap<Name, String>) -> Result<()> {

@@ -28,17 +28,43 @@ pub(crate) struct Listed {
 impl Listed {
     /// Those of `ids` that are intact, in the same order.
     pub(crate) fn read_all(repository: &Repository, ids: &[ManifestId]) -> Result<Vec<Self>> {
-        let (mut listed, mut authorities) = (Vec::new(), BTreeMap::new());
-        for &id in ids {
-            let Some(manifest) = unless_damaged(repository.read_manifest(id))? else { continue };
+        Self::read_each(repository, ids).filter_map(|(_, read)| read.transpose()).collect()
+    }
+
+    /// The same, and the ids of those that cannot be read now. Those may be intact all the same.
+    pub(crate) fn read_readable(repository: &Repository, ids: &[ManifestId]) -> (Vec<Self>, Vec<ManifestId>) {
+        let (mut listed, mut unreadable) = (Vec::new(), Vec::new());
+        for (id, read) in Self::read_each(repository, ids) {
+            match read {
+                Ok(intact) => listed.extend(intact),
+                Err(error) => {
+                    tracing::warn!(
+                        "{error:#}, so backup {} is passed over. It stays until you remove {}",
+                        id.number,
+                        id.path()
+                    );
+                    unreadable.push(id);
+                }
+            }
+        }
+        (listed, unreadable)
+    }
+
+    fn read_each(
+        repository: &Repository,
+        ids: &[ManifestId],
+    ) -> impl Iterator<Item = (ManifestId, Result<Option<Self>>)> {
+        let mut authorities = BTreeMap::new();
+        let mut read = move |id| {
+            let Some(manifest) = unless_damaged(repository.read_manifest(id))? else { return Ok(None) };
             let authority = match authorities.get(&manifest.setup.id) {
                 Some(&known) => known,
                 None => read_setup(repository, &manifest)?.map(|it| it.authority()).transpose()?,
             };
             authorities.insert(manifest.setup.id, authority);
-            listed.push(Self { id, manifest, authority });
-        }
-        Ok(listed)
+            Ok(Some(Self { id, manifest, authority }))
+        };
+        ids.iter().map(move |&id| (id, read(id)))
     }
 
     /// Whether it is known to be of a network with another `authority`.
@@ -49,7 +75,8 @@ impl Listed {
 
 /// The operator's folder in the newest intact backup of the network with this `authority`.
 pub(crate) fn last_setup(repository: &Repository, authority: Hash) -> Result<Option<Setup>> {
-    let last = Listed::read_all(repository, &repository.manifests()?)?
+    let last = Listed::read_readable(repository, &repository.manifests()?)
+        .0
         .into_iter()
         .rfind(|it| it.authority == Some(authority));
     last.map_or(Ok(None), |it| read_setup(repository, &it.manifest))
@@ -89,6 +116,10 @@ pub(crate) fn rivals(
 ) -> Result<Vec<ManifestId>> {
     let mut others = repository.manifests()?;
     others.retain(|&other| other != id);
+    // An earlier one of its own series is no rival, and so need not be readable.
+    others.retain(|other| {
+        other.series != id.series || other.number >= id.number || repository.read_manifest(*other).is_ok()
+    });
     let others = Listed::read_all(repository, &others)?;
     let extended = others.iter().filter(|it| it.manifest.is_extended_by(cut)).map(|it| it.id.place());
     let past = with_their_past(extended.chain([id.place()]).collect(), &repository.followed()?);

@@ -73,7 +73,7 @@ impl fmt::Display for Summary {
             write!(formatter, "\n{:<24} {index:>12}  {:<24}  ", group.as_str(), time(*time_ms))?;
             match entries_beyond {
                 _ if *is_dormant => {
-                    write!(formatter, "nothing more: it awaits its owner's consent to an earlier restore")?
+                    write!(formatter, "nothing more: it has not served since an earlier restore")?
                 }
                 0 => write!(formatter, "all that came later")?,
                 _ => write!(

@@ -96,7 +96,8 @@ pub fn take_from<S: Source>(
     pool.install(|| {
         for round in 0..MAX_TRIES {
             let (claim, manifests) = Claim::take(&repository, authority)?;
-            let (number, listed) = (claim.id.number, Listed::read_all(&repository, &manifests)?);
+            let (number, (listed, unreadable)) =
+                (claim.id.number, Listed::read_readable(&repository, &manifests));
             let base = listed.iter().rfind(|it| !it.is_foreign(authority)).cloned();
             let last = base.as_ref().or(listed.last());
             let is_ours = last.is_none_or(|it| it.manifest.first_builder == file.network.builders[0].id());
@@ -114,6 +115,7 @@ pub fn take_from<S: Source>(
                 claim,
                 base,
                 listed,
+                unreadable,
                 earlier: manifests,
             };
             if let Some(taken) = backup.take(|id| connect(id, runtime.handle()))? {
@@ -137,6 +139,8 @@ struct Backup<'a> {
     earlier: Vec<ManifestId>,
     /// Those of them that are intact.
     listed: Vec<Listed>,
+    /// Those that could not be read. They may hold more than this one, so they stay, and do not count towards `keep`.
+    unreadable: Vec<ManifestId>,
 }
 
 /// A backup whose groups' objects are written.
@@ -169,7 +173,8 @@ impl Backup<'_> {
         let (repository, ClaimId { number, authority, .. }) = (self.repository, self.claim.id);
         let (series, followed) = series.map_or_else(|followed| (number, followed), |it| (it, Vec::new()));
         let own = series::own(&self.earlier, &self.listed, authority);
-        let with_this = [&own[..], &[ManifestId { number, series, checksum: Hash::default() }]].concat();
+        let mut with_this = [&own[..], &[ManifestId { number, series, checksum: Hash::default() }]].concat();
+        with_this.retain(|id| !self.unreadable.contains(id));
         let mut outdated = series::outdated(&with_this, series, self.keep);
         let brought = self.history.bring(&old_history, &outdated);
         // A restore excuses only what this very backup has found to be lost.

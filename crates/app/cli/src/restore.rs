@@ -97,7 +97,11 @@ fn read(Arguments { sources, number, manifest, store, operator, .. }: &Arguments
     match &sources[..] {
         [backup] if folders.is_empty() => Restorable::from_backup(
             backup,
-            &Choice { number: *number, manifest: manifest.clone() },
+            &Choice {
+                number: *number,
+                manifest: manifest.clone(),
+                operator: operator.open().ok().map(|it| it.path().into()),
+            },
             store.credentials(),
         ),
         _ if folders.len() < sources.len() => bail!("give either one backup, or archives' data directories"),

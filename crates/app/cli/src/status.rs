@@ -156,7 +156,7 @@ pub(crate) fn of_owner(owner: &Ownership) -> Result<ExitCode> {
     print_group(ledger, statuses, file)?;
     let troubles: Vec<String> = statuses
         .iter()
-        .filter_map(|(id, status)| Some(format!("{id} {}", trouble(status, file)?)))
+        .filter_map(|(id, status)| Some(format!("{id} {}", for_an_owner(trouble(status, file)?))))
         .chain(broken_links(statuses))
         .chain(different_policies(ledger, statuses))
         .chain(owner.awaited().map(|awaited| format!("It waits for {awaited}")))
@@ -164,6 +164,19 @@ pub(crate) fn of_owner(owner: &Ownership) -> Result<ExitCode> {
         .collect();
     say!("\n{}", if troubles.is_empty() { "All is well.".into() } else { troubles.join("\n") })?;
     Ok(if troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Nodes and [`trouble`] name the operator's commands. An owner has its own for most of them.
+fn for_an_owner(trouble: String) -> String {
+    let theirs = ["finish", "archive", "add-archives"]
+        .iter()
+        .any(|it| trouble.contains(&format!("superbuilder admin {it}")));
+    match theirs {
+        true if !trouble.contains("new key") => {
+            format!("{trouble}. Only the operator can run that: ask for it")
+        }
+        _ => trouble.replace("superbuilder admin", "superbuilder owner"),
+    }
 }
 
 fn versions(statuses: &Statuses, file: &NetworkFile) -> String {
@@ -303,4 +316,17 @@ fn print_group(group: Name, statuses: &Statuses, file: &NetworkFile) -> Result<(
 
 fn print_row([group, ready, leader, address, height, pending, state]: [String; 7]) -> Result<()> {
     say!("{group:<18} {ready:<8} {leader:<7} {address:<16} {height:>9} {pending:>9} {state:>7}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_owner_is_advised_only_what_it_can_run() {
+        let advised = |trouble: &str| for_an_owner(trouble.into());
+        assert_eq!(advised("run `superbuilder admin rebuild`"), "run `superbuilder owner rebuild`");
+        assert!(advised("its group's new key: run `superbuilder admin finish`").ends_with("owner finish`"));
+        assert!(advised("runs on revision 3: run `superbuilder admin finish`").contains("Only the operator"));
+    }
 }

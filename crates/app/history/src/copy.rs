@@ -1,5 +1,6 @@
 //! Checking that a store has the objects that a network needs, and copying them there. No listing is trusted.
 
+use std::cell::Cell;
 use std::fmt;
 use std::pin::pin;
 use std::time::Duration;
@@ -21,6 +22,7 @@ const TABLES_AT_ONCE: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(90);
 /// For the answer to a short question, which is asked twice because one answer can be lost.
 const FROZEN_AFTER_S: [u64; 2] = [5, 15];
+const MAX_UNREADABLE: usize = 64;
 const MAX_NAMED: usize = 3;
 
 /// Objects that are missing or damaged.
@@ -46,9 +48,28 @@ pub struct Filled {
 impl History {
     /// Those of the `needed` objects that it does not have intact. An error says nothing about them.
     pub fn lacking(&self, needed: &[HistoryObject], depth: Depth) -> Result<Lacking> {
+        self.lacking_or_failing(needed, depth, 0)
+    }
+
+    /// The same, with those that cannot be read, unless so many fail that the whole place is to blame. It is always safe to write one again.
+    pub fn lacking_or_unreadable(&self, needed: &[HistoryObject], depth: Depth) -> Result<Lacking> {
+        self.lacking_or_failing(needed, depth, MAX_UNREADABLE)
+    }
+
+    fn lacking_or_failing(
+        &self,
+        needed: &[HistoryObject],
+        depth: Depth,
+        most_failures: usize,
+    ) -> Result<Lacking> {
+        let failures = Cell::new(0);
         let at_once = if depth == Depth::Table { TABLES_AT_ONCE } else { OBJECTS_AT_ONCE };
-        let check = async |&object: &HistoryObject| {
-            anyhow::Ok(self.intact(object, depth).await?.is_none().then_some(object))
+        let check = async |&object: &HistoryObject| match self.intact(object, depth).await {
+            Err(error) if failures.replace(failures.get() + 1) < most_failures => {
+                tracing::warn!("{error:#}");
+                Ok(Some(object))
+            }
+            stored => stored.map(|it| it.is_none().then_some(object)),
         };
         let verdicts: Vec<_> =
             runtime()?.block_on(stream::iter(needed).map(&check).buffered(at_once).try_collect())?;
@@ -67,8 +88,8 @@ impl History {
             let (path, bytes) = (object::path(object.hash), stored.len() as u64);
             let objects = self.objects()?;
             let written =
-                patiently(async || objects.put(&path, stored.clone().into()).await).await.map_err(briefly);
-            written.map(|_| Ok(bytes)).with_context(|| format!("cannot write {path} to {}", self.location))
+                patiently(async || self.write(objects, object.hash, vec![stored.clone()]).await).await;
+            written.map(|()| Ok(bytes)).with_context(|| format!("cannot write {path} to {}", self.location))
         };
         let mut copies = pin!(stream::iter(&lacking.0).map(&copy).buffered(OBJECTS_AT_ONCE));
         let (mut filled, mut failure, mut failures_in_a_row) = (Filled::default(), None, 0);

@@ -11,6 +11,7 @@
 
 mod copies;
 mod copy;
+mod folder;
 mod location;
 mod looks;
 mod object;

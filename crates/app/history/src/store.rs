@@ -1,13 +1,12 @@
 //! One history store, as a process keeps it open.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hashlink::LruCache;
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use sb_host::{HistoryObject, HistoryStore, HistoryUse};
 use sb_protocol::Hash;
 use tokio::runtime::{Builder, Runtime};
@@ -15,7 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::looks::Looks;
 use crate::object::{FOLDER, Table};
 use crate::visit::Visit;
-use crate::{Credentials, Location};
+use crate::{Credentials, Location, briefly};
 
 /// 32 MiB of pieces, and 3 MiB of tables.
 const CACHED_PIECES: usize = 128;
@@ -31,8 +30,8 @@ pub struct History {
     pub(crate) pieces: Mutex<LruCache<Hash, Bytes>>,
     /// When a request last went unanswered, unless one has been answered since.
     pub(crate) silent_since: Mutex<Option<Instant>>,
-    /// Whether its last short read took long.
-    pub(crate) is_slow: AtomicBool,
+    /// How long its last short read took, if that was long.
+    pub(crate) slow_read: Mutex<Option<Duration>>,
     /// See [`History::is_frozen`].
     pub(crate) is_frozen: OnceLock<bool>,
     /// For a folder. Each call that hangs keeps a thread, so it must not use up those of the other places.
@@ -44,7 +43,7 @@ pub struct History {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lag {
     None,
-    Slow,
+    Slow(Duration),
     Silent,
 }
 
@@ -68,7 +67,7 @@ impl History {
             tables: LruCache::new(CACHED_TABLES).into(),
             pieces: LruCache::new(CACHED_PIECES).into(),
             silent_since: Mutex::default(),
-            is_slow: false.into(),
+            slow_read: Mutex::default(),
             is_frozen: OnceLock::new(),
             own_runtime: OnceLock::new(),
             looks: Looks::new(),
@@ -97,8 +96,7 @@ impl History {
     pub(crate) fn lag(&self) -> Lag {
         match *lock(&self.silent_since) {
             Some(_) => Lag::Silent,
-            None if self.is_slow.load(Relaxed) => Lag::Slow,
-            None => Lag::None,
+            None => lock(&self.slow_read).map_or(Lag::None, Lag::Slow),
         }
     }
 
@@ -130,6 +128,16 @@ impl History {
             self.location
         );
         Ok(())
+    }
+
+    /// Stores these `parts` as the object with this `hash`. It never makes the store's folder.
+    pub(crate) async fn write(&self, objects: &dyn ObjectStore, hash: Hash, parts: Vec<Bytes>) -> Result<()> {
+        let path = crate::path(hash);
+        let Location::Folder(folder) = &self.location else {
+            return objects.put(&path, PutPayload::from_iter(parts)).await.map(drop).map_err(briefly);
+        };
+        let file = folder.join(path.as_ref());
+        Ok(tokio::task::spawn_blocking(move || crate::folder::write(&file, &parts)).await??)
     }
 
     pub(crate) fn objects(&self) -> Result<&dyn ObjectStore> {
@@ -170,9 +178,6 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
-    use std::time::Duration;
-
     use object_store::memory::InMemory;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
@@ -180,12 +185,11 @@ mod tests {
     use crate::Copies;
 
     /// A store and a mirror in which each read takes so long, and an object that both have.
-    fn delayed(folder: &Path, delays_ms: [u64; 2]) -> (Copies, HistoryObject) {
+    fn delayed(delays_ms: [u64; 2]) -> (Copies, HistoryObject) {
         let copies = Copies(Vec::from(delays_ms.map(Duration::from_millis).map(|wait_get_per_call| {
-            let place = History::new(Location::Folder(folder.into()), Credentials::Environment);
+            let place = History::new("s3://in-memory".parse().unwrap(), Credentials::Environment);
             let config = ThrottleConfig { wait_get_per_call, ..ThrottleConfig::default() };
             place.objects.get_or_init(|| Box::new(ThrottledStore::new(InMemory::new(), config)));
-            place.create().unwrap();
             place
         })));
         let object = copies.visit(HistoryUse::Move).put(b"block").unwrap();
@@ -194,8 +198,7 @@ mod tests {
 
     #[test]
     fn a_namesake_is_another_place_only_if_it_has_what_the_store_lacks() {
-        let folder = tempfile::tempdir().unwrap();
-        let (Copies(places), _) = delayed(folder.path(), [0, 0]);
+        let (Copies(places), _) = delayed([0, 0]);
         let (store, namesake) = (Copies(places[..1].into()), &places[1]);
         let put = |place: &Arc<History>| crate::path(place.visit(HistoryUse::Move).put(b"new").unwrap().hash);
         assert!(store.include(namesake, "nowhere"));
@@ -205,8 +208,7 @@ mod tests {
 
     #[test]
     fn a_command_asks_a_frozen_store_after_its_mirror() {
-        let folder = tempfile::tempdir().unwrap();
-        let (copies, object) = delayed(folder.path(), [3_600_000, 0]);
+        let (copies, object) = delayed([3_600_000, 0]);
 
         let Copies(places) = copies.frozen_last(&[object]);
 
@@ -215,8 +217,7 @@ mod tests {
 
     #[test]
     fn the_mirror_answers_a_client_while_the_store_is_slow() {
-        let folder = tempfile::tempdir().unwrap();
-        let (copies, object) = delayed(folder.path(), [2_500, 0]);
+        let (copies, object) = delayed([2_500, 0]);
         assert_eq!(copies.0[1].visit(HistoryUse::Probe).read(object, 0..5).unwrap(), b"block");
 
         let read = copies.visit(HistoryUse::Answer).read(object, 0..5);
@@ -225,9 +226,16 @@ mod tests {
     }
 
     #[test]
+    fn of_two_slow_places_the_quicker_comes_to_be_asked_first() {
+        let (copies, object) = delayed([1_500, 450]);
+        copies.visit(HistoryUse::Probe).read_every_copy(object, 0..1).unwrap();
+
+        assert!(copies.0[1].lag() < copies.0[0].lag() && copies.0[1].lag() != Lag::None);
+    }
+
+    #[test]
     fn a_store_that_is_too_slow_for_any_client_fails_its_probe() {
-        let folder = tempfile::tempdir().unwrap();
-        let (copies, object) = delayed(folder.path(), [2_500, 0]);
+        let (copies, object) = delayed([2_500, 0]);
 
         let probed = copies.visit(HistoryUse::Probe).read_every_copy(object, 0..1);
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ObjectStore, ObjectStoreExt};
 use sb_host::{HistoryObject, HistoryStore, HistoryUse};
 use sb_protocol::Hash;
 
@@ -62,9 +62,10 @@ impl Visit {
         self.purpose == HistoryUse::Answer
     }
 
-    /// That of a request for so many `bytes`. A move's time begins again with each, unless its store has fallen silent.
+    /// That of a request for so many `bytes`. Unless a client waits, the time begins again with each until the store has
+    /// fallen silent. So no place is blamed for the time that another has used up.
     fn deadline_for(&self, bytes: u64) -> Instant {
-        if self.purpose != HistoryUse::Move || self.has_timed_out.load(Relaxed) {
+        if self.is_for_client() || self.has_timed_out.load(Relaxed) {
             return self.deadline;
         }
         let patience_ms = self.purpose.patience_ms();
@@ -74,12 +75,12 @@ impl Visit {
     fn ask<T>(
         &self,
         deadline: Instant,
-        request: impl AsyncFnOnce(&dyn ObjectStore) -> object_store::Result<T>,
+        request: impl AsyncFnOnce(&dyn ObjectStore) -> Result<T>,
     ) -> Result<T> {
         if !self.history.is_open() {
             self.on_another_thread(deadline, |history| history.objects().map(drop))?;
         }
-        let answer = self.in_time(deadline, request(self.history.objects()?))?.map_err(briefly)?;
+        let answer = self.in_time(deadline, request(self.history.objects()?))??;
         *lock(&self.history.silent_since) = None;
         *lock(&self.answered_at) = Some(Instant::now());
         Ok(answer)
@@ -116,20 +117,21 @@ impl Visit {
 
     fn fetch(&self, object: HistoryObject, offsets: Range<u64>) -> Result<Bytes> {
         let bytes = offsets.end.saturating_sub(offsets.start);
-        let get =
-            async |objects: &dyn ObjectStore| objects.get_range(&object::path(object.hash), offsets).await;
+        let get = async |objects: &dyn ObjectStore| {
+            objects.get_range(&object::path(object.hash), offsets).await.map_err(briefly)
+        };
         if self.purpose == HistoryUse::Move {
             return self.ask(self.deadline_for(bytes), get);
         }
-        let (began, is_slow) = (Instant::now(), &self.history.is_slow);
-        ensure!(!(self.is_hasty && is_slow.load(Relaxed)), "it does not answer in time");
+        let (began, slow_read) = (Instant::now(), &self.history.slow_read);
+        ensure!(!(self.is_hasty && lock(slow_read).is_some()), "it does not answer in time");
         // An answer that no client could wait for does not pass a probe.
-        let patience =
-            if self.is_hasty { SLOW_AFTER } else { Duration::from_millis(HistoryUse::Answer.patience_ms()) };
-        let answer = self.ask(self.deadline.min(began + patience), get);
-        let took_long = began.elapsed() >= SLOW_AFTER;
-        if answer.is_ok() || took_long {
-            is_slow.store(took_long, Relaxed);
+        let longest = Duration::from_millis(HistoryUse::Answer.patience_ms());
+        let patience = if self.is_hasty { SLOW_AFTER } else { longest };
+        let answer = self.ask(self.deadline_for(0).min(began + patience), get);
+        let took = began.elapsed();
+        if answer.is_ok() || took >= SLOW_AFTER {
+            *lock(slow_read) = (took >= SLOW_AFTER).then_some(if answer.is_ok() { took } else { longest });
         }
         answer
     }
@@ -189,11 +191,11 @@ impl Visit {
 impl HistoryStore for Visit {
     fn put(&self, contents: &[u8]) -> io::Result<HistoryObject> {
         let written = object::encode(contents).and_then(|(object, parts)| {
-            // A write would make the folder again, if its mount has gone since it was opened.
+            // For its advice, if the mount has gone since it was opened.
             self.on_another_thread(self.deadline_for(0), History::check_folder)?;
-            let (path, payload) = (object::path(object.hash), PutPayload::from_iter(parts));
-            let deadline = self.deadline_for(payload.content_length() as u64);
-            self.ask(deadline, async |objects| objects.put(&path, payload).await).map(|_| object)
+            let deadline = self.deadline_for(parts.iter().map(|it| it.len() as u64).sum());
+            self.ask(deadline, async |objects| self.history.write(objects, object.hash, parts).await)
+                .map(|()| object)
         });
         written.map_err(|error| io::Error::other(format!("cannot write: {error:#}")))
     }
@@ -223,11 +225,15 @@ mod tests {
     use crate::{Credentials, Location};
 
     #[test]
-    fn a_move_goes_on_past_its_first_deadline_unless_its_store_has_fallen_silent() {
+    fn a_move_or_a_probe_goes_on_past_its_first_deadline_unless_its_store_has_fallen_silent() {
+        [HistoryUse::Move, HistoryUse::Probe].into_iter().for_each(go_on_past_the_deadline);
+    }
+
+    fn go_on_past_the_deadline(purpose: HistoryUse) {
         let folder = tempfile::tempdir().unwrap();
         let history = History::new(Location::Folder(folder.path().into()), Credentials::Environment);
         history.create().unwrap();
-        let visit = Visit { deadline: Instant::now(), ..Visit::new(history, HistoryUse::Move) };
+        let visit = Visit { deadline: Instant::now(), ..Visit::new(history, purpose) };
 
         let object = visit.put(b"block").unwrap();
         assert_eq!(visit.read(object, 0..5).unwrap(), b"block");

@@ -156,3 +156,34 @@ fn a_folder_that_was_only_filled_does_not_pass_for_the_replicas_store() {
 
     assert_eq!([store, stand_in].map(|it| Copies(vec![it]).check_in_use().is_ok()), [true, false]);
 }
+
+#[test]
+fn a_folder_that_is_moved_away_during_a_write_is_not_made_again() {
+    let parent = tempfile::tempdir().unwrap();
+    let [folder, away] = ["mirror", "away"].map(|name| parent.path().join(name));
+    let history = open(&folder);
+    for round in 0..300 {
+        std::thread::scope(|scope| {
+            scope.spawn(|| history.visit(HistoryUse::Move).put(&u64::to_le_bytes(round)));
+            std::thread::sleep(std::time::Duration::from_micros(2 * round));
+            fs::rename(&folder, &away).unwrap();
+        });
+        assert!(!folder.exists(), "round {round}");
+        fs::rename(&away, &folder).unwrap();
+    }
+}
+
+#[test]
+fn an_object_that_cannot_be_read_can_be_written_again() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [store, copy] = [0, 1].map(|it| open(folders[it].path()));
+    let (object, _) = put(&store);
+    let file = file_of(folders[1].path(), object);
+    fs::create_dir(file.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink(&file, &file).unwrap();
+    assert!(copy.lacking(&[object], Depth::Table).is_err());
+
+    copy.fill_from(&store, copy.lacking_or_unreadable(&[object], Depth::Table).unwrap()).unwrap();
+
+    assert_eq!(copy.lacking(&[object], Depth::Whole).unwrap().0, []);
+}

@@ -1,6 +1,7 @@
 //! A group's key file: each secret that the group has had, one to a line, oldest first.
 
 use std::path::Path;
+use std::sync::Mutex;
 
 use sb_protocol::{GroupKey, Keyring, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -62,12 +63,24 @@ impl GroupSecrets {
 
     /// Adds to the file at `path` those that it lacks. Nothing is ever taken out.
     pub(crate) fn add_to(&self, path: &Path) -> Result<(), SetupError> {
-        let mut held = Self::read(path)?;
-        if self.0.first() != held.0.first() {
+        if self.0.first() != Self::read(path)?.0.first() {
             return Err(SetupError::new(path, "this is the key of another group"));
         }
-        let lacking = Vec::from_iter(self.0.iter().copied().filter(|secret| !held.0.contains(secret)));
+        Self::extend_file(path, self.keys()).map(drop)
+    }
+
+    /// Adds to the file at `path` those of these `keys` of its group that it lacks, and returns all that it has then.
+    pub(crate) fn extend_file(
+        path: &Path,
+        keys: impl IntoIterator<Item = GroupKey>,
+    ) -> Result<Self, SetupError> {
+        // The operator and a peer may bring secrets at once.
+        static WRITING: Mutex<()> = Mutex::new(());
+        let _writing = WRITING.lock().expect("a panic stops the process");
+        let mut held = Self::read(path)?;
+        let lacking =
+            Vec::from_iter(keys.into_iter().map(|key| key.secret()).filter(|it| !held.0.contains(it)));
         held.0.extend(&lacking);
-        if lacking.is_empty() { Ok(()) } else { held.write(path) }
+        if lacking.is_empty() { Ok(held) } else { held.write(path).map(|()| held) }
     }
 }

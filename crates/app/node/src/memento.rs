@@ -8,13 +8,14 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
+use std::sync::LazyLock;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use sb_protocol::{Hash, Hasher, wire};
 
 /// A file that the host has handed to a process begins with this.
 const HANDED: &[u8; 16] = b"memento, handed\n";
-/// One that the process has written since begins with this.
+/// One that the process has taken over since begins with this. It replaces the memento before it tells of any write.
 const WRITTEN: &[u8; 16] = b"memento, written";
 
 /// One node's memento.
@@ -27,7 +28,8 @@ impl Memento {
         Ok(Self(memfd_create("memento", MemfdFlags::CLOEXEC)?.into()))
     }
 
-    /// For a process that is about to start. It is empty unless the last process wrote it.
+    /// For a process that is about to start. It is empty unless the last process took it over: one of an older release
+    /// may have written to its disk, and left the memento as it was.
     pub(crate) fn hand_over(&self) -> io::Result<Stdio> {
         if !self.begins_with(WRITTEN) {
             self.0.set_len(0)?;
@@ -37,8 +39,16 @@ impl Memento {
     }
 
     /// The one that this process was handed, if any.
-    pub(crate) fn handed() -> Option<Self> {
-        Some(Self(io::stdin().as_fd().try_clone_to_owned().ok()?.into())).filter(|it| it.begins_with(HANDED))
+    pub(crate) fn handed() -> Option<&'static Self> {
+        static OWN: LazyLock<Option<Memento>> = LazyLock::new(|| {
+            Some(Memento(io::stdin().as_fd().try_clone_to_owned().ok()?.into())).filter(Memento::take_over)
+        });
+        OWN.as_ref()
+    }
+
+    /// Says whether it has been handed to this process. It then stays in force, even if the process ends at once.
+    fn take_over(&self) -> bool {
+        self.begins_with(HANDED) && self.0.write_all_at(WRITTEN, 0).is_ok()
     }
 
     fn begins_with(&self, head: &[u8; 16]) -> bool {
@@ -68,14 +78,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_very_next_process_gets_it() {
+    fn it_lasts_until_a_process_has_not_taken_it_over() {
         let memento = Memento::new().unwrap();
         let start = || memento.hand_over().map(|_| memento.read()).unwrap();
         assert_eq!(start(), None);
         memento.write(b"the longer of two").unwrap();
         memento.write(b"the last").unwrap();
         assert_eq!(start(), Some(b"the last".to_vec()));
-        assert_eq!(start(), None, "a process that left none may have changed the disk");
+        assert!(memento.take_over());
+        assert_eq!(start(), Some(b"the last".to_vec()));
+        assert_eq!(start(), None, "a process that knows nothing of mementos may have changed the disk");
     }
 
     #[test]

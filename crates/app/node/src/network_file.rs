@@ -680,10 +680,10 @@ impl NetworkFile {
             Err(format!("`network.revision` must be above {}", old.revision))
         } else if next.format_number() < self.format_number() {
             Err("`format` never goes back".into())
-        } else if !new.key_changes.extends(&old.key_changes) {
-            Err("`network.keyChanges`: no step of a change of keys is ever taken back".into())
         } else if !new.departures.extends(&old.departures) {
             Err("`network.departures`: a ledger that is closed never opens again".into())
+        } else if !new.key_changes.extends(&old.key_changes) {
+            Err("`network.keyChanges`: no step of a change of keys is ever taken back".into())
         } else if next.founded_ledgers().len() < ledgers || !new.extends(old, ledgers, 0) {
             Err("`network.ledgers` only ever grows at its end".into())
         } else if self.founded_ledgers().iter().any(|it| self.evm.get(&it.name) != next.evm.get(&it.name)) {

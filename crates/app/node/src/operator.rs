@@ -424,11 +424,15 @@ impl HostFolder {
         self.path.join("founded")
     }
 
-    /// Whether [`Self::founded_file`] names this very network, and not an earlier one of the same name.
+    /// Whether [`Self::founded_file`] is there, and does not name an earlier network of the same name.
     pub fn has_founded(&self, file: &NetworkFile) -> Result<bool, SetupError> {
         let path = self.founded_file();
-        Ok(path.try_exists().in_file(&path)?
-            && fs::read_to_string(&path).in_file(&path)? == founding_note(file))
+        if !path.try_exists().in_file(&path)? {
+            return Ok(false);
+        }
+        let named =
+            files::read_text(&path)?.split_whitespace().find_map(|word| word.parse::<PublicKey>().ok());
+        Ok(named.is_none_or(|key| file.network.builders[0].id() == key.into()))
     }
 
     /// Writes [`Self::founded_file`], unless it is there.

@@ -12,7 +12,7 @@ use sb_group::{AWAITED_GAUGE, Configuration, Gauge, GroupMachine, Leader, Member
 use sb_host::Host;
 use sb_ledger::engine::{Authority, EngineKind};
 use sb_ledger::{AppliedParts, BuiltIn, LedgerConfig, LedgerLeader, LedgerSettings, LedgerState, Policy};
-use sb_protocol::{Address, Name, PublicKey};
+use sb_protocol::{Address, GroupKey, Name, PublicKey};
 use sb_replica::unfinished_work;
 
 use crate::admin::{
@@ -208,6 +208,10 @@ impl<L: Governed> Hosted for Server<L> {
 
     fn hold_keys(&mut self, secrets: &GroupSecrets) {
         secrets.keys().for_each(|key| self.hold_key(key));
+    }
+
+    fn take_missed_secrets(&mut self) -> Vec<GroupKey> {
+        self.take_missed_secrets()
     }
 
     fn operate(&mut self, host: &mut dyn Host, operation: Operation) -> Result<(), String> {

@@ -74,6 +74,8 @@ pub mod since {
     pub const ONE_FRONTIER: u16 = 12;
     /// A follower tells its leader which callers are looking for it.
     pub const SEARCHES_REPORTED: u16 = 12;
+    /// A replica that has missed a change of its group's key asks its peers for the secret.
+    pub const SECRETS_FROM_PEERS: u16 = 12;
     /// A cart that an open part writes lapses as a settled one does.
     pub const OPEN_CARTS_LAPSE: u16 = 12;
     /// An archive that waits for a silent peer shows starting replicas what its disk holds.

@@ -125,7 +125,7 @@ pub trait Host {
     /// outlasts a crash of the process but no reboot, and no copy of a disk can bring an older one back.
     fn leave_memento(&mut self, _memento: &[u8]) {}
 
-    /// What the process just before this one has left. The next gets nothing, unless this one leaves its own.
+    /// What the last process that left one has left. A process must leave its own before it tells of any write.
     fn take_memento(&mut self) -> Vec<u8> {
         Vec::new()
     }

@@ -238,6 +238,15 @@ async fn beside_a_dead_host_a_new_process_needs_no_operator_and_a_reboot_needs_o
         fleet.admin().exit(fleet.node_on(1, group)).await.unwrap();
         fleet.pay(true).await;
     }
+    // The next process cannot start, and the one after it can.
+    let twice = fleet.node_on(1, PAYMENTS);
+    let (key, aside) = (fleet.path_of(twice, "group.key"), fleet.path("key-aside"));
+    fs::rename(&key, &aside).unwrap();
+    fleet.admin().exit(twice).await.unwrap();
+    let has_failed = async || fs::read_to_string(fleet.path_of(twice, "node.log")).ok()?.find("group.key");
+    eventually("a start fails", has_failed).await;
+    fs::rename(&aside, &key).unwrap();
+    fleet.pay(true).await;
 
     fleet.stop(1).await;
     fleet.boot(1, "");
@@ -254,4 +263,30 @@ async fn beside_a_dead_host_a_new_process_needs_no_operator_and_a_reboot_needs_o
     fleet.run_admin("vouch --no-disk-is-old").await.unwrap();
     fleet.pay(true).await;
     fleet.assert_applied(first).await;
+}
+
+#[tokio::test]
+async fn the_last_gateway_with_a_tail_is_revoked_only_once_its_successor_has_that() {
+    let mut fleet = found_with_archives_apart(4, "").await;
+    let [old, other] = [0, 1].map(sb_protocol::NodeId::gateway);
+    fs::remove_file(fleet.path_of(other, "identity.pem")).unwrap();
+    fleet.admin().exit(other).await.unwrap();
+    fleet.stop_all(ARCHIVE_HOSTS[1..].to_vec()).await;
+    fleet.pay(false).await;
+    let host = fleet.host_of(old);
+
+    let replace =
+        format!("admin replace-host h{host} --address {} --patience-s 3", fleet.address(100 + host));
+    fleet.run(&replace).await.unwrap_err();
+
+    assert!(fleet.file().nodes.contains_key(&old), "the new gateway has nobody to copy the tail from");
+    let new = *fleet.file().group(old.group).last().unwrap();
+    sb_testkit::copy(&fleet.path(&format!("hosts/h{host}")), &fleet.path("hosts/h99"));
+    fleet.start(99, "");
+    eventually("the old one is revoked", async || {
+        let _waits_for_the_archives = fleet.run("admin finish --patience-s 1").await;
+        (!fleet.file().nodes.contains_key(&old)).then_some(())
+    })
+    .await;
+    assert!(fleet.admin().status(new).await.unwrap().role.gauges["notes_bytes"] > 0.0);
 }

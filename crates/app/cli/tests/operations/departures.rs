@@ -5,7 +5,7 @@ use std::fs;
 
 use sb_client::{ApiError, api};
 use sb_node::deploy::Parting;
-use sb_protocol::{BundleId, Genesis, Name, NodeId, Refusal, Status};
+use sb_protocol::{BundleId, Genesis, GroupKey, Hash, Name, NodeId, Refusal, SignedAt, Status};
 use sb_testkit::{assert_refused, copy};
 use tokio::task::JoinSet;
 
@@ -87,6 +87,13 @@ async fn a_ledger_leaves_under_load_with_no_bundle_split_and_nothing_waits_for_i
     fleet.boot(2, "");
     fleet.all_is_well().await;
     assert!(fleet.file().group(LEAVER).is_empty() && verifies(&fleet, &receipt).await);
+    let secrets = fs::read_to_string(fleet.path("operator/groups/payments-1.key")).unwrap();
+    let stolen = GroupKey::from_secret(format!("0x{}", &secrets[..64]).parse::<Hash>().unwrap().0);
+    let signs_for = |id| {
+        let keyring = fleet.file().network.keyring(LEAVER).unwrap().for_receipt_of(&id);
+        keyring.has_signed(SignedAt::Block(1), &Hash::default(), &stolen.sign(&Hash::default()))
+    };
+    assert!(signs_for(single) && !signs_for(BundleId([0xff; 32])), "its key is good for ever");
     for buys in [false, true] {
         let refusal = client.send(transaction(network, LEAVER, buys)).await.unwrap_err();
         assert_eq!(refusal, Refusal::LedgerClosed { step: 1, ledger: LEAVER }.into());
@@ -168,6 +175,7 @@ async fn a_ledger_that_is_down_leaves_only_by_consent_and_a_needed_one_never() {
     let mut reopened = fleet.file();
     reopened.network.revision += 1;
     reopened.network.departures.0.clear();
+    reopened.network.key_changes.0.clear();
     reopened.network.ledgers.pop();
     sb_node::OperatorFolder::open(&fleet.path("operator")).unwrap().seal(&mut reopened).unwrap();
     let refusal = fleet.admin().publish(fleet.node_on(0, BUILDER), &reopened).await.unwrap_err();

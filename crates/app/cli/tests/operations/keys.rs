@@ -67,8 +67,12 @@ async fn every_groups_key_changes_under_load_with_a_host_down_and_the_command_ki
     // The host comes back with its old files, and no folder is copied to it.
     fleet.boot(2, "");
     let returned = fleet.node_on(2, PAYMENTS);
-    let says_so = async || fleet.run("status").await.err().filter(|it| it.contains("its group's new key"));
-    eventually("it says what it lacks", says_so).await;
+    let has_the_secret = async || {
+        let is_ready = fleet.admin().status(returned).await.ok()?.role.ready;
+        let saved = fs::read_to_string(fleet.path_of(returned, "group.key")).unwrap();
+        (is_ready && saved.lines().count() == 2).then_some(())
+    };
+    eventually("its peers give it the secret", has_the_secret).await;
     fleet.all_is_well().await;
     for group in [PAYMENTS, BUILDER] {
         fleet.run_admin(&format!("lead {}", fleet.node_on(2, group))).await.unwrap();
@@ -222,9 +226,21 @@ async fn a_gateway_that_was_down_while_a_key_changed_gives_out_the_new_one() {
     assert!(revision < fleet.file().network.revision, "the test needs a gateway that has missed the change");
 }
 
-/// Known issue 853a.
 #[tokio::test]
-#[should_panic(expected = "it blames a group that is well")]
+async fn a_restore_with_a_folder_from_before_a_change_of_a_key_names_that() {
+    let mut fleet = Fleet::found(3).await;
+    copy(&fleet.path("operator"), &fleet.path("old-operator"));
+    fleet.run_admin("change-key payments-0").await.unwrap();
+    fleet.pay(true).await;
+    fleet.stop_all(0..3).await;
+    let archive = fleet.path_of(fleet.node_on(0, crate::ARCHIVES), "data");
+
+    let restore = format!("restore {} --out restored --operator old-operator", archive.display());
+
+    assert_refused(fleet.run(&restore).await, "a key that this operator's folder lacks");
+}
+
+#[tokio::test]
 async fn an_operators_folder_from_before_a_change_of_the_authority_is_refused_as_out_of_date() {
     let fleet = Fleet::found(3).await;
     copy(&fleet.path("operator"), &fleet.path("old-operator"));
@@ -233,5 +249,5 @@ async fn an_operators_folder_from_before_a_change_of_the_authority_is_refused_as
 
     let refusal = fleet.run("admin change-key payments-0 --operator old-operator").await.unwrap_err();
 
-    assert!(!refusal.contains("has no ready majority"), "it blames a group that is well: {refusal}");
+    assert!(refusal.contains("out of date") && !refusal.contains("has no ready majority"), "{refusal}");
 }

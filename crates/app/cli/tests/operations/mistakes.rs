@@ -182,6 +182,11 @@ async fn a_network_that_has_lost_every_disk_is_not_founded_again() {
         fs::remove_dir_all(fleet.path(&format!("machine-1/nodes/{}.{}/data", id.group, id.number))).unwrap();
     }
     assert!(found(&fleet, 1).await.unwrap_err().contains("founded already"));
+    let note = fs::read_to_string(fleet.path("machine-1/founded")).unwrap();
+    for mangled in [format!("\u{feff}{}", note.replace('\n', "\r\n")), String::new()] {
+        fs::write(fleet.path("machine-1/founded"), mangled).unwrap();
+        assert!(found(&fleet, 1).await.unwrap_err().contains("founded already"));
+    }
     fs::remove_file(fleet.path("machine-1/founded")).unwrap();
     found(&fleet, 1).await.unwrap();
 

@@ -610,3 +610,16 @@ async fn assert_forgery_refused(fleet: &Fleet, cause: &str, edit: impl FnOnce(&m
         assert_refused(said(fleet.admin().publish(node, &file).await), cause);
     }
 }
+
+#[tokio::test]
+async fn an_owners_ledger_does_not_become_the_keeper_of_references() {
+    let issuer = seller().address();
+    let fleet =
+        Fleet::describe(3, &format!("issuer = '{issuer}'\nnetwork.ledgers = {{}}\nnetwork.evm.chain = {{}}"));
+    fleet.run("init hosts.toml --out .").await.unwrap();
+    let owner = Owner::describe(&fleet, "parking-0", 10);
+    owner.run("init parking.toml --out . --network network.toml").await.unwrap();
+    send(&owner.path("owner/charter.toml"), &fleet.path("charter.toml"));
+
+    assert_refused(fleet.run_admin("accept charter.toml").await, "first add a payments ledger of your own");
+}

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::CertificateError;
 use sb_host::Point;
 use sb_protocol::{Name, NodeId};
 use serde::de::DeserializeOwned;
@@ -34,6 +35,17 @@ impl AdminError {
     /// Whether nothing listens on the node's admin port.
     pub fn is_closed(&self) -> bool {
         matches!(self, Self::Unreachable(_, error) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
+    /// Whether the node has shown a certificate that no authority of the caller's has issued.
+    pub fn is_of_another_authority(&self) -> bool {
+        let Self::Unreachable(_, error) = self else { return false };
+        matches!(
+            error.get_ref().and_then(|cause| cause.downcast_ref()),
+            Some(rustls::Error::InvalidCertificate(
+                CertificateError::UnknownIssuer | CertificateError::BadSignature
+            ))
+        )
     }
 }
 

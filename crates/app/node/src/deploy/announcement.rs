@@ -11,6 +11,7 @@ use anyhow::{Result, bail, ensure};
 use sb_group::LATEST_EXPIRY_GAUGE;
 use sb_protocol::{BuilderInfo, Name, NodeId};
 
+use super::standing::GroupStanding;
 use super::{Deployment, changes::NO_KEY_YET};
 use crate::admin::{Admin, NodeStatus};
 use crate::{Announcement, OperatorFolder};
@@ -34,7 +35,10 @@ impl Deployment {
     ) -> Result<Vec<NodeId>> {
         self.check_name_is_free(name)?;
         ensure!(self.file.announcement.is_none(), "another builder group is being added: finish that first");
-        if let Some(id) = self.missed().find(|id| Some(id.group) != self.file.new_ledger()) {
+        // An absent owner's ledger takes no bundle anyway, and fetches the revision from its archives once it is back.
+        let is_needed =
+            |group| Some(group) != self.file.new_ledger() && self.standing(group) != GroupStanding::Absent;
+        if let Some(id) = self.missed().find(|id| is_needed(id.group)) {
             bail!("every node must be up to learn of a new builder group, and {id} does not answer");
         }
         let from_expiry_s = self.latest_expiry_s()?.saturating_add(notice_s);

@@ -35,7 +35,7 @@ impl Deployment {
     ///
     /// A group that is not serving cannot change its members, so its replica stays on the old machine, for
     /// [`Deployment::replace_replica`]. An archive stays there while its set waits for another new one, and a
-    /// silent gateway while a ledger may need its tail.
+    /// gateway while a ledger or its own successor may need its tail.
     pub fn replace_host(&mut self, name: Name, address: Option<String>) -> Result<Vec<NodeId>> {
         let host = self.host(name)?;
         let address = address.filter(|address| *address != host.address);
@@ -47,7 +47,10 @@ impl Deployment {
                 Some(set) => self.can_spare_archive(set, id),
                 None => id.is_gateway() || serves(id.group),
             });
-        let is_kept = |id| address.is_some() && self.silent.contains(&id) && self.check_spared(id).is_err();
+        let is_kept = |id| {
+            address.is_some()
+                && (self.has_last_tail(id) || self.silent.contains(&id) && self.check_spared(id).is_err())
+        };
         let (kept, replaced): (Vec<NodeId>, Vec<NodeId>) =
             replaced.iter().partition(|&&id| id.is_gateway() && is_kept(id));
         replaced.iter().try_for_each(|&old| self.check_spared(old))?;
@@ -93,8 +96,9 @@ impl Deployment {
         let mut added = self.replace(&replaced, &[name])?;
         for id in kept {
             tracing::warn!(
-                "{id} stays on the old machine, since it may have the last copy of singles of a ledger that does not \
-                 serve. Start it if you can. Once every ledger serves, `superbuilder admin finish` revokes it"
+                "{id} stays on the old machine, since it may have the last copy of singles that the archives \
+                 lack. Start it if it is down. Once every ledger serves, and another gateway has those singles, this \
+                 command or `superbuilder admin finish` revokes it"
             );
             self.estate.postponed.insert(id, name);
             added.extend(self.grow_in_service(id.group, 1, &[name])?);
@@ -105,7 +109,11 @@ impl Deployment {
     /// Revokes a node that [`Deployment::replace_host`] has put off, if one can now be spared. Says whether so.
     /// A gateway has had its successor all along.
     pub(super) fn replace_postponed(&mut self) -> Result<bool> {
-        let mut spared = self.estate.postponed.iter().filter(|&(&old, _)| self.check_spared(old).is_ok());
+        let mut spared = self
+            .estate
+            .postponed
+            .iter()
+            .filter(|&(&old, _)| self.check_spared(old).is_ok() && !self.has_last_tail(old));
         if let Some((&gateway, _)) = spared.clone().find(|(old, _)| old.is_gateway()) {
             self.begin_leaving(gateway);
             return self.save_revision().map(|()| true);

@@ -108,6 +108,10 @@ impl Deployment {
 
     pub(super) fn remove_leaver(&mut self, ledger: Name) -> Result<()> {
         tracing::info!("{ledger} has left");
+        // Only its owner can name another party's keys.
+        if !self.file.is_owned(ledger) {
+            self.retire_keys_of_leaver(ledger)?;
+        }
         // So they are sent the file that revokes them, and their hosts stop them.
         let nodes = self.file.nodes.iter().filter(|(id, _)| id.group == ledger);
         self.estate.leaving.extend(nodes.map(|(&id, endpoint)| (id, endpoint.clone())));

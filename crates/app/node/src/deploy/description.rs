@@ -34,10 +34,29 @@ pub struct Description {
     pub placement: BTreeMap<Name, Vec<Name>>,
 }
 
+/// Where in its file a description names each kind of ledger.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Written {
+    network: WrittenShape,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct WrittenShape {
+    ledgers: BTreeMap<Name, toml::Spanned<u16>>,
+}
+
 impl Description {
     /// Reads the file. The paths in it count from its folder.
     pub fn load(path: &Path) -> Result<Self, SetupError> {
         let mut description: Self = files::read_toml(path)?;
+        // The first ledger keeps the references, so the order is the file's.
+        let Written { network } = files::read_toml(path)?;
+        description
+            .network
+            .ledgers
+            .sort_by_key(|(kind, _)| network.ledgers.get(kind).map(|it| it.span().start));
         for ledger in &mut description.network.evm {
             if let EvmOpening::File(genesis) = &mut ledger.opening {
                 *genesis = path.with_file_name(&genesis);

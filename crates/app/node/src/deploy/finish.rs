@@ -208,8 +208,10 @@ impl Deployment {
         let mut gateways = only.into_iter().flatten().filter(|id| id.is_gateway());
         let is_awaited = |group: Name| is_concerned(&group) && self.standing(group).stays();
         let unkeyed = unkeyed.into_iter().find_map(|(id, awaited)| is_awaited(id.group).then_some(awaited));
-        let mut awaited =
-            unkeyed.or(departure_awaits).or(key_awaits).or(gateways.find_map(|&id| self.to_start(id)));
+        let mut awaited = unkeyed
+            .or(departure_awaits)
+            .or(key_awaits)
+            .or(gateways.find_map(|&id| self.to_start(id).or(self.tail_awaits(id))));
         for set in self.file.archives.0.iter().filter(|set| is_concerned(&set.name)) {
             awaited = awaited.or(self.fill_archives(&admin, set).await);
         }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use sb_protocol::{KeyChange, Name, NodeId, PublicKey, Reach};
+use sb_protocol::{KeyChange, KeyChanges, Name, NodeId, PublicKey, Reach};
 use serde::{Deserialize, Serialize};
 
 use super::standing::GroupStanding;
@@ -115,6 +115,25 @@ impl Deployment {
         let key = self.operator.draw_next_key(&self.file, group)?;
         let network = &mut self.file.network;
         network.key_changes.announce(group, key, network.revision + 1);
+        Ok(())
+    }
+
+    /// Has the next revision retire every key that the replicas of a leaving `ledger` have had, for one that none has.
+    /// Only the expiry bounds them: the ledger may be down, and goes on sealing and archiving until it is stopped.
+    pub(super) fn retire_keys_of_leaver(&mut self, ledger: Name) -> Result<()> {
+        /// The greatest number that both TOML and JavaScript hold.
+        const ANY: u64 = (1 << 53) - 1;
+        let links = self.file.network.builders.iter().map(|it| (it.name, ANY)).collect();
+        let reach = Reach { height: ANY, links, generation: ANY, index: ANY, ..self.reach_of(ledger) };
+        let conclude = |changes: &mut KeyChanges| {
+            changes.use_announced(ledger);
+            changes.retire_old(ledger, reach.clone());
+        };
+        if self.key_change_of(ledger).is_some() {
+            conclude(&mut self.file.network.key_changes);
+        }
+        self.announce_key(ledger)?;
+        conclude(&mut self.file.network.key_changes);
         Ok(())
     }
 

@@ -40,6 +40,7 @@ mod setup;
 mod shape;
 mod sites;
 mod standing;
+mod tails;
 mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,7 +67,7 @@ pub use shape::{EvmLedger, Shape};
 pub use sites::{SiteRisk, Sites};
 pub use vouching::{vouch, vouch_where_needed};
 
-use crate::admin::{Admin, NodeStatus, Operation};
+use crate::admin::{Admin, AdminError, NodeStatus, Operation};
 use crate::files::{self, InFile};
 use crate::history_rules;
 use crate::operator::SAVED_NETWORK;
@@ -232,12 +233,29 @@ impl Deployment {
             tokio::time::sleep(POLL).await;
             deployment.survey().await?;
         }
+        deployment.check_not_shut_out().await?;
         deployment.conclude_overrides()?;
         // A replica that lacks its group's key stands still, and could not even be overridden.
         deployment.hand_out_secrets(&deployment.admin()?).await?;
         deployment.operator.discard_laid_out_data(&deployment.answers)?;
         deployment.warn_of_missing_configs();
         Ok(deployment)
+    }
+
+    /// Refuses if no node answers because most have another authority. Any other refusal would blame the nodes.
+    async fn check_not_shut_out(&self) -> Result<()> {
+        if self.answers.is_empty() {
+            let statuses = self.admin()?.statuses(self.file.members()).await;
+            let strangers =
+                statuses.values().filter(|it| it.as_ref().is_err_and(AdminError::is_of_another_authority));
+            ensure!(
+                2 * strangers.count() <= statuses.len(),
+                "the nodes have another authority than {}, so that is out of date, or of another network. Use the newest \
+                 operator's folder. After a restore, first stop the old nodes",
+                self.operator.path().display()
+            );
+        }
+        Ok(())
     }
 
     /// Whether most of some group answers, has not stopped, and is not ready. A command must not take an election for an outage.

@@ -4,7 +4,7 @@
 //! requests that the owner's replicas allow. Journal: journal/ledgers-of-other-parties.md.
 
 use anyhow::{Error, Result, bail, ensure};
-use sb_protocol::{LedgerInfo, Name, NodeId};
+use sb_protocol::{LedgerInfo, Name, NodeId, Reference, action::kind};
 
 use super::{Deployment, Override, Parting};
 use crate::admin::{Admin, NodeStatus, Operation, RecoveryStatus};
@@ -59,6 +59,11 @@ impl Deployment {
 
     fn take_newcomer(&mut self, charter: &OwnerCharter) -> Result<()> {
         let Founding { ledger: name, kind, key, evm, balances, .. } = charter.founding;
+        ensure!(
+            !kind::ALL.contains(&kind) || Reference::usual_keeper(&self.file.network).is_some(),
+            "{name} would keep the references of the whole network, and its owner could leave with them: first add a \
+             payments ledger of your own"
+        );
         self.check_may_add_ledger(name, kind)?;
         ensure!(
             self.given_out(name) == 0,

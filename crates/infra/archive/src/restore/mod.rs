@@ -24,6 +24,11 @@ pub enum Unrestorable {
     /// No source has the group at all.
     #[error("no archive that was read has a log of {0}")]
     NoLog(Name),
+    /// The sources have the group's log, under a key that the operator's file lacks.
+    #[error(
+        "the archives' log of {0} is signed with a key that this operator's folder lacks: use the newest folder of their network"
+    )]
+    UnknownKey(Name),
     /// A source lacks a part, or has it wrong.
     #[error("{origin} has no intact {part} of {group}: {problem}")]
     Damaged {

@@ -69,7 +69,7 @@ impl Cut {
             logs.iter().map(|(&group, log)| (group, span(log, &histories[&group], &histories, network))),
         );
         let (cut, mut groups) = (greatest_cut(&spans), BTreeMap::new());
-        for (group, log) in logs {
+        for (group, mut log) in logs {
             let index = cut[&group];
             if index < log.checkpoint.index() {
                 return Err(Unrestorable::NoCut { group, index });
@@ -83,6 +83,13 @@ impl Cut {
             if last.is_some_and(|logged| !logged.has_its_groups_in(network)) {
                 return Err(Unrestorable::OtherGroups(group));
             }
+            // Restored replicas have new numbers, and log those before they serve. If the archives lack that, the builder
+            // groups have heard marks that this log lacks, and their logs are cut back to then.
+            let is_renumbered = |logged: &[u16]| {
+                network.members(group).is_some_and(|now| now.iter().all(|it| !logged.contains(it)))
+            };
+            let members = all.revisions.last().and_then(|logged| logged.network.members(group));
+            log.is_dormant |= log.last_kept < u64::MAX && members.is_some_and(is_renumbered);
             groups.insert(group, Kept { log, index, time_ms: kept.time_ms, end_time_ms: all.time_ms });
         }
         Ok(Self { groups, lost_groups: BTreeSet::new(), founding: (*founding).clone() })
@@ -174,7 +181,7 @@ impl<'a, S: Source> Survivors<'a, S> {
             logs.insert(group, log);
             holders.insert(group, candidates);
         }
-        check_added_later(&lost_groups, &logs, known)?;
+        check_added_later(&lost_groups, &logs, known).map_err(|group| catalogues.why_no_log(group))?;
         let frames = |group, range| {
             holders.get(&group)?.iter().find_map(|(source, _)| source.frames(group, range).ok())
         };
@@ -186,12 +193,12 @@ impl<'a, S: Source> Survivors<'a, S> {
     }
 }
 
-/// Refuses to do without the `lost` groups, unless the `logs` show that they end before those were in service.
+/// Refuses to do without the `lost` groups, unless the `logs` show that they end before those were in service. Names the first.
 fn check_added_later(
     lost: &BTreeSet<Name>,
     logs: &BTreeMap<Name, GroupLog>,
     known: &Known,
-) -> Result<(), Unrestorable> {
+) -> Result<(), Name> {
     let Some(first) = known.network.groups().find(|it| lost.contains(it)) else { return Ok(()) };
     let mut rest = known.network.clone();
     rest.ledgers.retain(|it| !lost.contains(&it.name));
@@ -199,7 +206,7 @@ fn check_added_later(
     let last_revision = |log| reached(log, u64::MAX).revisions.into_iter().rfind(|it| known.seal_check.0(it));
     let logged = Vec::from_iter(logs.values().filter_map(last_revision));
     let is_shown = !logged.is_empty() && logged.iter().all(|it| it.has_its_groups_in(&rest));
-    is_shown.then_some(()).ok_or(Unrestorable::NoLog(first))
+    is_shown.then_some(()).ok_or(first)
 }
 
 /// Refuses logs that a restore has parted. Neither length nor generation says which of them was given up.

@@ -104,6 +104,14 @@ impl<'a, S: Source> Catalogues<'a, S> {
         Self(sources.into_iter().filter_map(catalogue).collect())
     }
 
+    /// Why `group` has no [holders](Self::holders).
+    pub fn why_no_log(&self, group: Name) -> Unrestorable {
+        match self.0.iter().any(|(_, groups)| groups.get(&group).is_some_and(|it| it.holding.end.is_some())) {
+            true => Unrestorable::UnknownKey(group),
+            false => Unrestorable::NoLog(group),
+        }
+    }
+
     /// Those that have a log which the group with this `key` has signed. The first has the log that a recovery would
     /// take, and the others follow from the longest down.
     pub fn holders(&self, group: Name, keyring: &Keyring) -> Vec<(&'a S, &Listing)> {

@@ -80,6 +80,8 @@ pub enum Message {
     Found(crate::Finding),
     /// From format 12: a ledger's leader asks a builder group's, which answers with a [`Request::Tally`].
     WantTally(crate::TallyQuestion),
+    /// From format 12: between a replica that lacks its group's new secret and its peers.
+    Secrets(crate::SecretsMessage),
 }
 
 impl Message {

@@ -4,7 +4,7 @@
 //! such as marks and what the archives are sent, goes by the newest revision that the node knows.
 //!
 //! A replica that was down during a change lacks the new secret. It must not go on with the old one, so it **stands still**,
-//! as if it were paused, until the operator gives it the secret.
+//! as if it were paused, until [its peers](super::missed_secrets) or the operator give it the secret.
 //!
 //! A group whose machines are put back to before a change cannot judge the very signatures that show its loss. So a replica
 //! asks whoever shows it such a signature for the network file, and takes one that is sealed and has the key.
@@ -48,6 +48,14 @@ impl Secrets {
             lacking: None,
             ask_at_ms: 0,
         }
+    }
+
+    pub(super) fn first(&self) -> &GroupKey {
+        &self.by_key[&self.first]
+    }
+
+    pub(super) fn get(&self, key: PublicKey) -> Option<&GroupKey> {
+        self.by_key.get(&key)
     }
 
     /// The secret of `key`. If it lacks that, it notes so.

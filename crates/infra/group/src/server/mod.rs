@@ -9,6 +9,7 @@ mod jobs;
 pub(crate) mod keys;
 mod lead;
 pub(crate) mod member_hint;
+pub(crate) mod missed_secrets;
 mod polls;
 mod recovery;
 mod returning;
@@ -77,6 +78,7 @@ pub struct Server<L: Leader> {
     /// The one in use, by the newest revision.
     key: GroupKey,
     secrets: keys::Secrets,
+    missed_secrets: missed_secrets::MissedSecrets,
     /// The node's own file, or the log's if that is newer. It says whom to talk to, which must work
     /// with no leader. Nothing is decided by it.
     newest: Arc<Configuration>,
@@ -131,6 +133,7 @@ impl<L: Leader> Server<L> {
         let mut server = Self {
             group,
             secrets: keys::Secrets::of(&key),
+            missed_secrets: Default::default(),
             key,
             distances: Distances::new(file.network.clone()),
             connections: Default::default(),
@@ -283,6 +286,9 @@ impl<L: Leader> Server<L> {
                 return self.reread(host);
             }
             Message::Found(finding) if route.relays() == 0 => return self.hear_finding(host, from, finding),
+            Message::Secrets(message) if route.relays() == 0 => {
+                return self.hear_of_secrets(host, from, message);
+            }
             Message::Knows { revision } if route.relays() == 0 => {
                 return self.tell_newer(host, from, revision);
             }
@@ -365,6 +371,11 @@ impl<L: Leader> Server<L> {
 impl<L: Leader> Process for Server<L> {
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, channel: Channel, message: Bytes) {
         if self.stands_still() {
+            if channel == Channel::Service
+                && let Ok(Message::Secrets(message)) = Message::decode(&message, from)
+            {
+                self.hear_of_secrets(host, from, message);
+            }
             return;
         }
         self.replica.renew_lead_after_sleep(host);
@@ -424,6 +435,7 @@ impl<L: Leader> Process for Server<L> {
 
     fn advance(&mut self, host: &mut dyn Host) -> Result<u64, Fatal> {
         if self.stands_still() {
+            self.ask_for_secrets(host);
             return Ok(host.uptime_ms() + STANDING_STILL_MS);
         }
         self.replica.renew_lead_after_sleep(host);

@@ -66,7 +66,9 @@ impl<L: Leader> Server<L> {
         replica.group_ahead_of_wall_ms =
             replica.group_ahead_of_wall_ms.saturating_add_unsigned(self.time.log_ahead_ms);
         if self.stands_still() {
-            replica.waiting_for = Some("its group's new key: run `superbuilder admin finish`".into());
+            replica.waiting_for = Some(
+                "its group's new key: start a peer that has it, or run `superbuilder admin finish`".into(),
+            );
             replica.leading = false;
         }
         let keys = self.key_status(replica.commit_index);

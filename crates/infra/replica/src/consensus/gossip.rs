@@ -173,6 +173,7 @@ impl Consensus {
             self.raft.raft_log.commit_to(pong.report.commit.index);
             self.absorb();
         }
+        self.review_currency(now_ms);
         self.tend_follower(from, &pong.report);
         self.seek_floor(host, pong.admitted_at);
     }

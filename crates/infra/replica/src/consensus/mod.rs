@@ -4,6 +4,7 @@
 //! pause cannot turn into a burst of ticks, and an idle replica sleeps until its next deadline.
 
 mod archiving;
+mod currency;
 mod current_disk;
 mod divergence;
 mod election;
@@ -110,6 +111,7 @@ pub(crate) struct Consensus {
     home: Home,
     /// Whether, since the machine was loaded, it has once applied all that was committed.
     has_caught_up: bool,
+    currency: currency::Currency,
     /// The only learners that it makes voters as leader, if there is such a limit.
     promotable: Option<BTreeSet<u16>>,
     /// The peers that the operator has told it to ignore, and until when.
@@ -190,6 +192,7 @@ impl Consensus {
             lead: None,
             home: Home::default(),
             has_caught_up: false,
+            currency: Default::default(),
             promotable: None,
             ignored_until_ms: BTreeMap::new(),
             is_retired: false,

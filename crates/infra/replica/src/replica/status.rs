@@ -33,7 +33,7 @@ pub(super) fn waiting_for(consensus: &Consensus, local: Local, bytes_to_fetch: u
              that is down, or correct the wrong ones and run `superbuilder admin rebuild` on them"
         ),
         Standing::Good if consensus.is_own_disk_hung() => "its disk to save its log".into(),
-        Standing::Good if consensus.leader().is_some() => return None,
+        Standing::Good if consensus.leader().is_some() => format!("{} entries that it lacks", consensus.entries_far_behind()?),
         _ if consensus.stoppage().is_some() => format!("a disk that it has lost, or a recovery: {ADVICE}"),
         _ if consensus.is_left_out() => {
             "its group to add it: run `superbuilder admin finish`, unless a command still runs".into()

@@ -33,6 +33,16 @@ impl World {
         }
     }
 
+    /// Has a replica save and hold the secrets that it has fetched from its peers.
+    pub(super) fn hold_missed_secrets(&mut self, place: usize) {
+        let node = &mut self.nodes[place];
+        if let Some(running) = &mut node.running {
+            let missed = running.role.take_missed_secrets();
+            running.role.hold_keys(&missed);
+            node.later_secrets.extend(missed);
+        }
+    }
+
     /// Makes the next step of a change of the key of `group` in `network`, which is to be the next revision.
     /// Returns `None` until every group has committed the last, and the archives have the use of the new key.
     pub(crate) fn next_key_step(&self, group: Name) -> Option<impl FnOnce(&mut Network) + use<>> {

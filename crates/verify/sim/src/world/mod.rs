@@ -314,6 +314,7 @@ impl World {
     }
 
     fn advance(&mut self, place: usize) {
+        self.hold_missed_secrets(place);
         let advance = |role: &mut Role, host: &mut dyn Host| {
             role.take_missed_revision(host);
             role.process().advance(host).inspect(|_| _ = role.process().work_ahead())

@@ -111,6 +111,14 @@ impl Role {
         missed.into_iter().for_each(|file| self.configure(file));
     }
 
+    pub(super) fn take_missed_secrets(&mut self) -> Vec<sb_protocol::GroupKey> {
+        match self {
+            Self::Ledger(ledger) => ledger.take_missed_secrets(),
+            Self::Builder(builder) => builder.take_missed_secrets(),
+            Self::Gateway(_) | Self::Archive(_) => Vec::new(),
+        }
+    }
+
     /// The newest revision that a replica or an archive knows, from its file or from others.
     pub(super) fn newest(&self) -> Option<&Configuration> {
         match self {

@@ -128,7 +128,7 @@ impl Host for Turn<'_> {
     }
 
     fn take_memento(&mut self) -> Vec<u8> {
-        std::mem::take(self.memento)
+        self.memento.clone()
     }
 
     fn history_store(&mut self, _: &HistorySettings, _: HistoryUse) -> Option<Arc<dyn HistoryStore>> {

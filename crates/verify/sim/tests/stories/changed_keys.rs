@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use sb_client::api::{GetNetwork, GetReceipt, GetStatus, WaitForOutcome};
-use sb_group::{Message, Request, SignedMark, WitnessMessage};
+use sb_group::{Message, Request, SecretsMessage, SignedMark, WitnessMessage};
 use sb_protocol::{BundleId, Forgery, NodeId, Receipt, Status};
 use sb_replica::{Mark, probe::Progress};
 use sb_sim::Story;
@@ -113,6 +113,7 @@ fn a_replica_that_has_missed_the_change_stands_still_until_it_is_given_the_secre
         story.change_key(group, &[absent]);
         buy(&mut story, 2);
 
+        story.lose(|_, _, _, message| matches!(message, Some(Message::Secrets(_))));
         story.boot(absent);
         story.wait_ms(3_000);
         assert!(story.replica(absent).unwrap().waiting_for.unwrap().contains("new key"));
@@ -126,9 +127,7 @@ fn a_replica_that_has_missed_the_change_stands_still_until_it_is_given_the_secre
     }
 }
 
-/// Known issues 706 and 842a.
 #[test]
-#[should_panic(expected = "the ledger has stopped, with two of its three replicas running")]
 fn a_ledger_outlasts_a_dead_replica_though_another_has_missed_a_change_of_its_key() {
     let mut story = start();
     let absent = follower(&mut story, CASH);
@@ -144,6 +143,36 @@ fn a_ledger_outlasts_a_dead_replica_though_another_has_missed_a_change_of_its_ke
     let single = story.sign_payment(&Story::user(1), 60, &[CASH]);
     let answer = story.send(&single);
     assert!(answer.is_ok(), "the ledger has stopped, with two of its three replicas running: {answer:?}");
+}
+
+#[test]
+fn a_new_secret_goes_only_to_a_peer_that_shows_the_first() {
+    let mut story = start();
+    let (absent, questions, given_to) =
+        (follower(&mut story, CASH), Rc::new(RefCell::new(None)), Rc::new(RefCell::new(Vec::new())));
+    story.kill(absent);
+    story.change_key(CASH, &[absent]);
+    let (asked, given) = (questions.clone(), given_to.clone());
+    story.lose(move |_, _, to, message| {
+        match message {
+            Some(Message::Secrets(SecretsMessage::Wanted(proof))) => *asked.borrow_mut() = Some(*proof),
+            Some(Message::Secrets(SecretsMessage::Given(_))) => given.borrow_mut().push(to),
+            _ => {}
+        }
+        false
+    });
+    story.boot(absent);
+    story.wait_ms(3_000);
+    assert_eq!(given_to.take(), [absent; 2]);
+
+    // The proof is that replica's alone.
+    let (question, leader) = (SecretsMessage::Wanted(questions.take().unwrap()), story.leader(CASH));
+    let peer = story.members(CASH).into_iter().find(|id| ![absent, leader].contains(id)).unwrap();
+    for asker in [peer, NodeId { group: BUILDER, ..absent }, absent] {
+        story.forge(asker, leader, &Message::Secrets(question.clone()));
+    }
+    story.wait_ms(1_000);
+    assert_eq!(given_to.take(), [absent]);
 }
 
 #[test]

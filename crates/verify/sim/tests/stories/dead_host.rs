@@ -145,6 +145,21 @@ fn beside_a_dead_host_a_crash_of_any_process_needs_no_operator() {
     });
 }
 
+#[test]
+fn beside_a_dead_host_a_process_that_ends_before_it_has_written_needs_no_operator() {
+    tell_each(host(1), |id| {
+        let mut story = lose_a_host();
+        for wait_ms in [0, 1, 2, 3000] {
+            story.crash(id);
+            story.wait_ms(100);
+            story.boot(id);
+            story.wait_ms(wait_ms);
+        }
+        land(&mut story, fee());
+        land_a_bundle(&mut story);
+    });
+}
+
 /// The second number says how often it is started on the copy.
 #[test]
 fn a_process_that_crashes_and_finds_a_copy_of_its_disk_waits_for_the_dead_host() {

@@ -89,9 +89,8 @@ fn a_gateway_that_falls_silent_after_its_first_answer_counts_as_down_in_the_end(
     assert_eq!(story.recovery(CASH_0), Some(RecoveryStatus::NeedsConsent { lost: 0, is_complete: false }));
 }
 
-/// Known issue 842c. `/readyz` and `admin restart` go by these words of the follower and its leader.
+/// `/readyz` and `admin restart` go by these words of the follower and its leader.
 #[test]
-#[should_panic(expected = "it counts as ready")]
 fn a_follower_that_is_far_behind_is_not_ready() {
     let mut story = start(0);
     let (leader, behind) = (story.leader(CASH), follower(&mut story, CASH));

@@ -175,3 +175,20 @@ async fn no_backup_is_taken_of_an_operators_folder_that_could_not_be_restored() 
     }
     fleet.run("backup safe").await.unwrap();
 }
+
+#[tokio::test]
+async fn backups_go_on_beside_a_manifest_that_cannot_be_read() {
+    let fleet = Fleet::found(3).await;
+    fleet.run("backup safe").await.unwrap();
+    // Its checksum is right, so its read fails as on an I/O error, which root cannot bring about. It is zstd's empty frame.
+    let checksum = sb_protocol::Hasher::new("backup").bytes(b"").finish();
+    let newest = fleet.path(&format!("safe/manifests/0000000002-1-{checksum}"));
+    fs::write(&newest, [0x28, 0xb5, 0x2f, 0xfd, 0x20, 0, 1, 0, 0]).unwrap();
+
+    for _ in 0..3 {
+        assert!(fleet.run("backup safe --keep 2").await.unwrap().contains("so backup 2 is passed over"));
+    }
+
+    assert!(newest.exists(), "it may be intact, and hold more");
+    assert_refused(fleet.run(CHECK).await, "the source is intact");
+}

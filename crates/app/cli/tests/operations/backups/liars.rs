@@ -114,7 +114,8 @@ async fn no_lie_of_one_archive_gets_into_a_backup_or_holds_it_back() {
     lose_everything(&mut fleet, [2]).await;
     buyers.stop();
 
-    let cut = restore_and_start(&mut fleet, "safe-0-1").await;
+    // Its first backup has been restored above, as in a rehearsal.
+    let cut = restore_and_start(&mut fleet, "safe-0-1 --number 3").await;
 
     buyers.check(&fleet, cut).await;
 }

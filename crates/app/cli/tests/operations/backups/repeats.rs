@@ -184,9 +184,32 @@ async fn a_second_restore_does_not_bring_back_unasked_what_the_first_gave_up() {
     assert_refused(fleet.run(&format!("{CHECK} --number 1")).await, "the source is intact");
 }
 
-/// Known issue 803.
 #[tokio::test]
-#[should_panic(expected = "it takes the abandoned network")]
+async fn the_restored_operators_folder_knows_of_a_restore_that_the_backups_place_does_not() {
+    let mut fleet = Fleet::found(3).await;
+    for _ in 0..2 {
+        fleet.pay(true).await;
+        fleet.run("backup safe").await.unwrap();
+    }
+    fleet.stop_all(0..3).await;
+    keep_an_archive(&fleet, "archive");
+    fleet.run("restore archive --out of-archive --accept-data-loss").await.unwrap();
+    fleet.run("restore safe --number 1 --out of-backup --accept-data-loss").await.unwrap();
+    // As if the place could only be read.
+    std::fs::remove_dir_all(fleet.path("safe/given-up")).unwrap();
+
+    assert_refused(fleet.run(CHECK).await, "the source is intact");
+    assert_refused(
+        fleet.run(&format!("{CHECK} --operator of-archive/operator")).await,
+        "restored from archives",
+    );
+    assert_refused(
+        fleet.run(&format!("{CHECK} --operator of-backup/operator")).await,
+        "backup 1 has been restored",
+    );
+}
+
+#[tokio::test]
 async fn a_network_that_is_abandoned_for_its_newest_backup_and_backs_up_again_is_not_restored_unasked() {
     let fleet = Fleet::found(3).await;
     fleet.run("backup safe").await.unwrap();

@@ -70,11 +70,17 @@ async fn an_absent_owners_ledger_leaves_with_nothing_given_up() {
     fleet.run_admin("leave parking-0 --even-if-down").await.expect("bundles may be split");
 }
 
-/// Known issue 711.
 #[tokio::test]
-#[should_panic(expected = "every node must be up")]
 async fn a_builder_group_is_added_while_an_owner_is_away() {
     let mut fleet = Fleet::found(3).await;
-    Owner::join(&fleet).await.stop_every_machine().await;
+    let mut owner = Owner::join(&fleet).await;
+    owner.stop_every_machine().await;
+
     fleet.change("add-builder-group builder-1").await;
+
+    fleet.pay(true).await;
+    (0..3).for_each(|host| owner.boot(host));
+    park(&fleet, 1).await;
+    fleet.run_admin("finish").await.unwrap();
+    owner.all_is_well(&fleet).await;
 }

@@ -189,9 +189,7 @@ async fn a_change_that_is_taken_back_too_late_is_reported_until_the_ledger_has_g
     owner.all_is_well(&fleet).await;
 }
 
-/// Known issue 884.
 #[tokio::test]
-#[should_panic(expected = "the ledger counts towards the age of the cut")]
 async fn a_backup_expects_nothing_of_restored_replicas_that_have_yet_to_start() {
     let (fleet, owner) = consented().await;
     send(&owner.path("owner/charter.toml"), &fleet.path("charter.toml"));
