@@ -8,6 +8,6 @@
 | `drive --trust` with the gateway's own certificate waited for 30 s, and blamed the leaders. | Each given certificate was taken only as an issuer. The handshake's error was not printed. | A server with one of the given certificates is accepted, if its dates and its name are right. The error is printed. `report` shares the check. |
 | `feed --csv` had no row for an order that was paid on an EVM ledger, or for a cart. | It wrote a row for each listed change, and those have none. | Such an entry has one row, with empty cells for the change. |
 
-**Cost.** A program that reads the CSV must allow for empty cells. A file of opening balances is still named by the hash of its bytes, so its line ends must not change.
+**Cost.** A program that reads the CSV must allow for empty cells.
 
 **Tests.** Both tests of `e2e/edge/commands.test.mjs`, and "the CSV has a row for an order that changes no balance" in `e2e/lookups.test.mjs`.

@@ -1,12 +1,30 @@
-//! Raises the alarm for bundles whose part on a ledger that has left was never read.
+//! Deals with bundles whose part on a ledger that has left was never read.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use rusqlite::Connection;
+use sb_client::{Client, api};
 use sb_protocol::{Block, Network};
 
 use crate::api::{Alarm, Split};
 use crate::cut::parts;
 use crate::database;
+
+/// Fails if `blocks` lack the parts of a ledger that has left only by an outdated `network`. A restore can bring it back, and
+/// its parts would then wait for ever for the others.
+pub(crate) async fn confirm(client: &Client, network: &Network, blocks: &[Block]) -> Result<()> {
+    for &leaver in network.departures.0.keys().filter(|&&it| network.departures.has_left(it)) {
+        if blocks.iter().flat_map(parts).any(|part| part.ledgers().contains(&leaver)) {
+            let doubt = || format!("network.toml says that {leaver} has left");
+            let served = client.call(api::GetNetwork {}).await.with_context(doubt)?.network;
+            ensure!(
+                served.departures.has_left(leaver),
+                "{}, but the gateways do not: copy the operator's again",
+                doubt()
+            );
+        }
+    }
+    Ok(())
+}
 
 /// A cut has all the parts of a bundle, and nothing is read of a ledger that has left. So each part in `blocks` that
 /// names such a ledger lacks its other half for good. An index that has never read the ledger leaves all of it out.

@@ -22,7 +22,7 @@ use crate::pace::Pace;
 use crate::shared::{Shared, patience_after};
 use crate::source::Source;
 use crate::standards::Transfer;
-use crate::{database, history, inquiry, log, order, rewind, sales, schema, tokens};
+use crate::{database, history, inquiry, leavers, log, order, rewind, sales, schema, tokens};
 
 /// The subject of the troubles that are no ledger's.
 pub(crate) const ITSELF: Name = Name::new("indexer");
@@ -305,6 +305,7 @@ impl Writer<'_> {
     }
 
     fn store(&mut self, blocks: &[Block]) -> Result<()> {
+        Handle::current().block_on(leavers::confirm(&self.shared.client, &self.network, blocks))?;
         let mut transfers = Vec::new();
         for header in blocks.iter().map(|block| &block.seal.header) {
             transfers.extend(self.chain(header.ledger).transfers.remove(&header.height).unwrap_or_default());
@@ -320,7 +321,7 @@ impl Writer<'_> {
             history::store(&database, &self.network, order, &transfers, &changes, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
-        crate::leavers::raise_splits(&database, &self.network, blocks)?;
+        leavers::raise_splits(&database, &self.network, blocks)?;
         schema::mark_version(&database)?;
         let added = blocks.iter().flat_map(parts).count() as u64;
         sales::review(&database, &self.shared.opening, added)?;

@@ -3,11 +3,11 @@
 //! The network file has its hash. The operator's folder has a copy, and so has the host of each of the ledger's replicas.
 //! A replica reads it only if it can get no checkpoint, as when its ledger is founded.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use sb_protocol::{Hash, Hasher, Name};
+use sb_protocol::{Hash, Hasher, Name, text};
 
 use crate::files::{self, InFile, SetupError};
 
@@ -40,7 +40,7 @@ impl OpeningFile {
     }
 
     /// The copy in the folder `root`.
-    pub(crate) fn open(&self, root: &Path) -> Result<Hashing<File>, SetupError> {
+    pub(crate) fn open(&self, root: &Path) -> Result<Hashing<Box<dyn Read>>, SetupError> {
         Hashing::open(&self.path(root), Some(self.hash))
     }
 }
@@ -62,11 +62,25 @@ pub(crate) struct Expected {
     pub(crate) complaint: String,
 }
 
-impl Hashing<File> {
+impl Hashing<Box<dyn Read>> {
     pub(crate) fn open(path: &Path, expected: Option<Hash>) -> Result<Self, SetupError> {
         let complaint = format!("{} is not the genesis that the network file names", path.display());
-        Ok(Self::new(File::open(path).in_file(path)?, expected.map(|hash| Expected { hash, complaint })))
+        let source: Box<dyn Read> = match expected.and_then(|hash| as_it_was(path, hash)) {
+            Some(text) => Box::new(io::Cursor::new(text)),
+            None => Box::new(File::open(path).in_file(path)?),
+        };
+        Ok(Self::new(source, expected.map(|hash| Expected { hash, complaint })))
     }
+}
+
+/// The text with this `hash`, if mail, git or an editor has since changed the line ends or the encoding of its file.
+fn as_it_was(path: &Path, hash: Hash) -> Option<String> {
+    let mut stored = Hashing::new(File::open(path).ok()?, None);
+    io::copy(&mut stored, &mut io::sink()).ok().filter(|_| stored.hash() != hash)?;
+    let with_lf = text::decode(&fs::read(path).ok()?).ok()?.replace("\r\n", "\n");
+    let forms = ["", "\u{feff}"].into_iter().flat_map(|mark| ["\n", "\r\n"].map(|end| (mark, end)));
+    let mut texts = forms.map(|(mark, end)| format!("{mark}{}", with_lf.replace('\n', end)));
+    texts.find(|text| Hashing::of(text.as_bytes()) == hash)
 }
 
 impl Hashing<()> {
@@ -95,6 +109,24 @@ impl<R: Read> Read for Hashing<R> {
         match self.expected.as_ref().filter(|it| is_end && it.hash != self.hash()) {
             Some(expected) => Err(io::Error::new(io::ErrorKind::InvalidData, expected.complaint.clone())),
             None => Ok(count),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_reads_as_it_was_hashed_whatever_has_become_of_its_line_ends_and_no_other_does() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, forms) = (folder.path().join("balances.csv"), ["a,1\nb,2\n", "\u{feff}a,1\r\nb,2\r\n"]);
+        for (original, now) in forms.into_iter().flat_map(|it| forms.map(|now| (it, now))) {
+            let hash = Hashing::of(original.as_bytes());
+            fs::write(&path, now).unwrap();
+            assert_eq!(io::read_to_string(Hashing::open(&path, Some(hash)).unwrap()).unwrap(), original);
+            fs::write(&path, now.replace('2', "3")).unwrap();
+            assert!(!has_hash(&path, hash));
         }
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Chains {
     /// The highest block of each ledger that has been waited for.
     pub(crate) awaited: BTreeMap<Name, u64>,
     pub(crate) file_lacks_retention: bool,
+    /// The departures that the file has, if it is outdated.
+    pub(crate) departures_in_file: Option<Departures>,
     /// How often the network has been asked for.
     pub(crate) described: u64,
     pub(crate) eth: crate::tokens::Eth,
@@ -57,7 +59,8 @@ impl NetworkFiles for Gateway {
     fn network(&self) -> anyhow::Result<Network> {
         let chains = self.chains();
         let retention_s = chains.network.retention_s.filter(|_| !chains.file_lacks_retention);
-        Ok(Network { retention_s, ..chains.network.clone() })
+        let departures = chains.departures_in_file.as_ref().unwrap_or(&chains.network.departures).clone();
+        Ok(Network { retention_s, departures, ..chains.network.clone() })
     }
 
     fn imported(&self, ledger: Name) -> anyhow::Result<BTreeMap<Key, u64>> {
@@ -102,6 +105,7 @@ impl Gateway {
             pruned_below: BTreeMap::new(),
             awaited: BTreeMap::new(),
             file_lacks_retention: false,
+            departures_in_file: None,
             described: 0,
             eth: Default::default(),
             panics_in: None,

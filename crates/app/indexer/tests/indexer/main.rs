@@ -174,6 +174,26 @@ async fn a_split_raises_one_alarm_with_its_proof_and_the_index_goes_on() {
 }
 
 #[tokio::test]
+async fn an_index_whose_file_is_from_before_a_leaver_came_back_waits_for_the_new_one() {
+    let mut stage = Stage::new().await;
+    stage.indexer = None;
+    let departures = sb_protocol::Departures([(TICKETS, sb_protocol::Departure::Left)].into());
+    stage.gateway.chains().departures_in_file = Some(departures);
+    stage.gateway.chains().land(&[&purchase(ALICE)]);
+    stage.indexer = Some(stage.start(genesis()).unwrap());
+    until("it says why it waits", async || {
+        assert_eq!(stage.history(ALICE).await, [], "it has stored half of the purchase");
+        stage.ask(GetAlarms::default()).await.troubles.values().any(|it| it.contains("ticketing-0 has left"))
+    })
+    .await;
+
+    stage.gateway.chains().departures_in_file = None;
+
+    stage.caught_up(0).await;
+    assert_eq!(stage.owns(ALICE).await, [90, 1]);
+}
+
+#[tokio::test]
 async fn a_bundle_whose_other_ledger_leaves_without_its_part_raises_the_alarm() {
     let (mut stage, whole, split) = (Stage::new().await, purchase(BOB), purchase(ALICE));
     stage.gateway.chains().land(&[&whole]);
