@@ -67,7 +67,9 @@ A far caller left a way only when that had lost a call, or had been silent for 2
 It now also leaves a prompt way that has lost two pings in a row. The longest singles under repeated cuts at 80 ms, at five phases of three seeds, took 1,288 to 1,392 ms in 13 tries, and 1,846 and 2,264 ms in two.
 
 It did little for a builder at 50 ms that has only one sound way, through two relays. Its first bundle took over 3 s in 3 seeds of 20, against 4 of 20 before. The caller takes the quickest way that answers, which is another that comes and goes.
-`bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way` runs one seed, so any change of the nodes' messages can make it fail. A caller would have to remember which ways have lately failed.
+Each way through one relay shares an end with the direct way. So once such a detour has failed too, a far builder now searches on for 3 s, and takes the first prompt way through two relays.
+With rounds and without, the first bundle took over 3 s in 10 stories of 80 before, and in none of 120 since. `bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way` now runs 14 seeds, of which four failed.
+Remembering each failed way by itself was not tried: there are five such ways, and each takes half a second to fail.
 
 ## What is left
 

@@ -44,7 +44,14 @@ Four tests demanded that a borrower fails while its lender is pending, which is 
 
 A stranger can keep a bundle without funds pending, by naming its account in a bundle for a down ledger. It may then end as `expired`. Such waits are bounded by weight. After five slots they have a bound of their own, and are tried once in a slot, so they take nothing from new chains.
 
+## Two more cases
+
+**A single that waits through a cut.** A bundle waited for one cut, and failed if its single was deferred at that one. A single waits through one cut at most, so the bundle now waits for two, as long as its ledger says that a single may help (`a_bundle_waits_for_a_single_that_waits_through_a_cut`).
+
+**A lender in the same round (1000).** An independent test found that on an EVM ledger, "top up, pay, pay on" failed its last bundle in 26 of 39 chains. The round's own linked bundles were no lenders, since a chain covers those. But a verdict lends nothing, and neither does a numbered seat.
+They now count (`a_chain_that_begins_with_a_single_lands_on_an_evm_ledger`, and the refund in `a_refund_waits_only_for_a_sale_to_the_holder`).
+
 ## What is left
 
-A bundle waits for one cut at most, so it fails if the single that funds it waits through that cut (`a_bundle_waits_for_a_single_that_waits_through_a_cut`, an expected failure). The builder is not told how old the helping single is.
+The bound of 8,192 on the weight that waits stays (23). Without it, keys with no money could fill the line with bundles that name one stranded lender. Refusing such bundles instead would let a stranger get any account's bundles refused, by naming it.
 A single does not wait for a bundle that no round has offered by the cut, as in all earlier releases. The EVM ledger's guess at which singles may help is unchanged.

@@ -9,8 +9,17 @@ A hold in the round's own simulation would not have done: the buyers of a far le
 
 **Test.** `an_organizer_changes_a_busy_sale_whose_buyers_pay_on_a_slow_or_far_ledger`. The writer waits for about 0.5 s beside the slow ledger and 1.2 s beside the far one. Without claims it waits until the purchases stop.
 
-## What is left
+## On an EVM ledger
 
-An EVM ledger's verdict does not say what a part depends on, so nothing can be claimed there. The gap at a slot's end lets the writer in while its readers' ledger takes up to 60 ms for a write, and from 70 ms it waits for seconds.
+A verdict does not say what a part depends on. The gap at a slot's end let the writer in while its readers' ledger took up to 60 ms for a write, and from 70 ms it waited for seconds.
+Having each slot's review wait for earlier rounds to settle was tried, and changed no figure: it does not wait for a slow ledger.
 
-Having each slot's review wait for earlier rounds to settle was tried, and changed no figure: it does not wait for a slow ledger. A claim on the whole contract would let anyone who depends on their own open payment stop all users of a token.
+**Fix.** A call that depends on an open part claims its contract. Anyone can bring that about with an open call of their own, so the claim lasts for one slot in four at most, and stops only later bundles that touch a slow ledger. The others leave a gap anyway.
+
+| the readers' ledger takes, for a write | 60 ms | 70 | 100 | 150 | 250 | 350 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the writer waits, in the simulator | 195 ms | 251 | 244 | 462 | 622 | 1,090 |
+
+**Cost.** A stranger can hold up a slow ledger's buyers on one contract for a quarter of the time. Readers that reach the word through another contract than the writer calls are not stopped.
+
+**Test.** `the_writer_of_an_evm_word_lands_though_its_readers_pay_on_a_slow_ledger`.

@@ -4,6 +4,18 @@
 
 **Cause.** The first reads of a slot wait for each ledger's cut. The slower ledger's bundles are left behind, and nothing keeps a key for them meanwhile.
 
-**Open.** No fix was tried. The round that goes on could run the known parts of those that it leaves behind, in their turns, and count them as held without lending their credits. That would give them one more beat. To wait longer at each slot's start would cost all bundles beside a slow ledger.
+**Fix.** A bundle that waits for one ledger's answer keeps its place on the others (`slot/places.rs`). Each simulation sets aside, in their turns, what the earlier bundles of all unfinished reads would take.
+Later bundles depend on that as on an open part. It lends nothing and makes nothing surely fail, so only rivals wait, and no outcome rests on it. The same goes for a bundle whose EVM ledger sits a round out.
 
-**Test.** `the_earlier_buyer_gets_the_last_seat_though_its_ledger_cuts_a_little_later` is expected to fail.
+A bundle keeps its place in the slot in which it was saved and in the next, and only while its read is out. So a ledger that is down keeps nothing, and one that never answers holds rivals up for under two slots.
+
+**Not chosen.**
+
+- Holds in the round's own simulation alone. That gives the earlier bundles one more beat, and a cut at 250 ms a write takes ten.
+- Keeping rivals from being linked, as claims and carts do. Those are tried again in every round, and the losers of a sale would fill the rounds. Bundles that depend on others have a bound.
+- Setting reads aside too, so that a change of an event waits for earlier buyers. Beside a far ledger the organizer then waited for 2.0 s, against 1.2.
+- Waiting longer at each slot's start, which costs all bundles beside a slow ledger.
+
+**What is left.** A bundle keeps no place before all its ledgers have it, so a far ledger's buyers are behind by that round trip, as in 0.4.0.
+
+**Tests.** The stories in `rounds/places.rs`.

@@ -369,6 +369,9 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [Healthy ledgers' receipts waited for a slow ledger that had stalled](924-receipts-waited-for-a-stalled-ledger.md)
 - [Later buyers on a quicker ledger got every seat](925-later-buyers-got-every-seat.md)
 - [A chain of payments broke behind a lender that a read had missed](927-a-lender-that-a-read-had-missed.md)
+- [A refund waited for the wrong sale](861-a-refund-waited-for-the-wrong-sale.md)
+- [A repeat failed for the money that its order had taken](1001-a-repeat-failed-for-its-own-money.md)
+- [One of a sender's heavy bundles was refused for 30 s](a-heavy-bundle-was-refused-for-30-s.md)
 - [A lapsed cart held up its seat](930-a-lapsed-cart-held-up-its-seat.md)
 - [An overload that proved itself](an-overload-that-proved-itself.md)
 - [A full machine carries less since rounds overlap](934-a-full-machine-carries-less.md)

@@ -43,7 +43,7 @@ pub(crate) fn store(
         let until_s = match seat.standing {
             Standing::Reserved { until_s } => Some(until_s),
             Standing::Redeemed => None,
-            Standing::Sold { .. } | Standing::Lapsed => continue,
+            Standing::Sold { .. } | Standing::Lapsed { .. } => continue,
         };
         execute(database, of_mark, params![ledger, event, number, until_s])?;
     }

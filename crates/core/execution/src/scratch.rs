@@ -187,6 +187,35 @@ impl Scratch {
         }
     }
 
+    /// The effects of a part, if it [goes as planned](Self::goes_as_planned).
+    pub fn planned_effects(&self, part: PartKeys) -> Option<Effects> {
+        let needs = part.needs.filter(|_| self.goes_as_planned(part))?;
+        let effect = |&(place, need): &(u32, Need)| {
+            let effect = if let Need::Counter { net, .. } = need { Effect::Add(net) } else { Effect::Read };
+            (self.footprint.keys[place as usize], effect)
+        };
+        Some(self.needs.list[range(needs)].iter().map(effect).collect())
+    }
+
+    /// Has the parts that are run from now on depend on the debits and writes among these `effects`, which need not fit.
+    /// That makes no part surely fail.
+    pub fn set_aside(&mut self, effects: &Effects) {
+        for (key, effect) in
+            effects.iter().filter(|(_, effect)| !matches!(effect, Effect::Add(0..) | Effect::Read))
+        {
+            let view = self.footprint.find(key).and_then(|place| self.views.get_mut(place as usize));
+            match (view, effect) {
+                (Some(View::Counter(range)), Effect::Add(delta)) => {
+                    range.low = range.low.saturating_sub(delta.unsigned_abs());
+                }
+                (Some(View::Cell(cell)), Effect::Write(value)) => {
+                    cell.open_write.get_or_insert_with(|| value.clone());
+                }
+                _ => {}
+            }
+        }
+    }
+
     /// The cells that a dry run must guess right to come to these `effects` of the part, if one can.
     pub fn cells_to_guess(&self, part: PartKeys, effects: &Effects) -> impl Iterator<Item = (Key, Bytes)> {
         let only_reads = !effects.iter().any(|(_, effect)| matches!(effect, Effect::Write(_)));

@@ -76,7 +76,7 @@ pub mod since {
     pub const SEARCHES_REPORTED: u16 = 12;
     /// A replica that has missed a change of its group's key asks its peers for the secret.
     pub const SECRETS_FROM_PEERS: u16 = 12;
-    /// A cart that an open part writes lapses as a settled one does.
+    /// A cart that an open part writes lapses as a settled one does, and a lapsed cart shows when it ended.
     pub const OPEN_CARTS_LAPSE: u16 = 12;
     /// An archive that waits for a silent peer shows starting replicas what its disk holds.
     pub const STARTING_REPORTS: u16 = 12;

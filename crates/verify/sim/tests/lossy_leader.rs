@@ -256,14 +256,16 @@ fn singles_are_soon_in_time_again_after_a_leader_begins_to_hear_pongs_and_no_ack
 /// The leaders of a ledger and of the builder group each reach the other's group only through their followers,
 /// for so much of each half second.
 fn assert_bundles_land_through_two_relays(delay_ms: u64, cut_ms: u64) {
-    [0, Story::ROUND_MS].into_iter().for_each(|round_ms| land_through_two_relays(delay_ms, cut_ms, round_ms));
+    [0, Story::ROUND_MS]
+        .into_iter()
+        .for_each(|round_ms| land_through_two_relays(0, delay_ms, cut_ms, round_ms));
 }
 
-fn land_through_two_relays(delay_ms: u64, cut_ms: u64, round_ms: u64) {
+fn land_through_two_relays(seed: u64, delay_ms: u64, cut_ms: u64, round_ms: u64) {
     let (fees, builders) = (Name::new("payments-1"), Name::new("builder-0"));
     let network = Network { delay_ms, ..Story::network(&[(PAYMENTS, 0), (PAYMENTS, 1)]) };
     let start = if round_ms == 0 { Story::start_without_rounds } else { Story::start };
-    let (mut story, alice) = (start(0, network, Story::genesis(2, 1000)), Story::user(1));
+    let (mut story, alice) = (start(seed, network, Story::genesis(2, 1000)), Story::user(1));
     story.wait_ms(2000);
     let (ledger, builder) = (story.leader(CASH), story.leader(builders));
     let is_cut = move |near, far: NodeId| {
@@ -293,7 +295,11 @@ fn bundles_land_through_two_relays_at_50_ms_each_way() {
 /// A cut that comes and goes is worse than one that lasts.
 #[test]
 fn bundles_land_while_a_cut_comes_and_goes_at_50_ms_each_way() {
-    assert_bundles_land_through_two_relays(50, 250);
+    for seed in 0..14 {
+        [0, Story::ROUND_MS]
+            .into_iter()
+            .for_each(|round_ms| land_through_two_relays(seed, 50, 250, round_ms));
+    }
 }
 
 #[test]

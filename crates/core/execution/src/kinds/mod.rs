@@ -6,6 +6,7 @@ mod marketplace;
 mod money;
 mod refunds;
 mod seat;
+mod takings;
 mod ticketing;
 
 use bytes::Bytes;
@@ -15,8 +16,9 @@ pub use marketplace::Marketplace;
 pub use money::{Money, Programme};
 pub use refunds::review_refunds;
 use sb_protocol::{Address, Genesis, Name, Payment, Reason, Step, action::kind, wire};
-pub use seat::{Seat, Standing};
+pub use seat::{LapsedCart, Seat, Standing};
 use serde::{Deserialize, Serialize};
+pub use takings::{Place, Taking};
 pub use ticketing::Ticketing;
 
 use crate::BadStep;

@@ -42,7 +42,28 @@ pub enum Standing {
         until_s: u32,
     },
     /// That has ended, so the seat is for sale.
-    Lapsed,
+    Lapsed {
+        /// When, unless that is [left out](Seat::without_end).
+        ended_s: Option<u32>,
+    },
+}
+
+/// A reservation that has ended. A purchase that was made in time still has the first right to its seat.
+#[derive(Debug, Clone, Copy)]
+pub struct LapsedCart {
+    /// For whom the seat was reserved.
+    pub buyer: Address,
+    ended_s: Option<u32>,
+}
+
+impl LapsedCart {
+    /// Groups' times differ, so a purchase counts if it came this soon after the end.
+    const GRACE_MS: u64 = 1000;
+
+    /// Whether a purchase that came at `time_ms` may have been in time.
+    pub fn admits(&self, time_ms: u64) -> bool {
+        self.ended_s.is_none_or(|it| time_ms < u64::from(it) * 1000 + Self::GRACE_MS)
+    }
 }
 
 impl Seat {
@@ -53,7 +74,7 @@ impl Seat {
 
     /// Whether `account` may buy it, or have it reserved.
     pub(super) fn is_free_for(&self, account: Address) -> bool {
-        self.standing == Standing::Lapsed || self.owner().is_none() && self.account == account
+        matches!(self.standing, Standing::Lapsed { .. }) || self.owner().is_none() && self.account == account
     }
 
     /// How a ticketing ledger whose time is `time_s` shows the stored `value` of any cell.
@@ -67,11 +88,21 @@ impl Seat {
         Self::lapsed_cart_of(key, value).is_some()
     }
 
-    /// For whom it was reserved, if so.
-    pub fn lapsed_cart_of(key: &Key, value: &[u8]) -> Option<Address> {
-        Self::with_standing(key, value)
-            .filter(|seat| seat.standing == Standing::Lapsed)
-            .map(|seat| seat.account)
+    /// The cart that it is, if so.
+    pub fn lapsed_cart_of(key: &Key, value: &[u8]) -> Option<LapsedCart> {
+        let Self { account, standing: Standing::Lapsed { ended_s } } = Self::with_standing(key, value)?
+        else {
+            return None;
+        };
+        Some(LapsedCart { buyer: account, ended_s })
+    }
+
+    /// The shown `value` of any cell as clients get it, and as format 11 has it: a lapsed cart does not say when it ended.
+    #[inline]
+    pub fn without_end(key: &Key, value: Bytes) -> Bytes {
+        let standing = Standing::Lapsed { ended_s: None };
+        Self::lapsed_cart_of(key, &value)
+            .map_or(value, |cart| wire::encode(&Self { account: cart.buyer, standing }).into())
     }
 
     /// `None` for another kind of cell, and for a seat that is sold at no recorded price.
@@ -83,8 +114,8 @@ impl Seat {
     #[inline]
     fn lapse(key: &Key, value: &[u8], time_s: u32) -> Option<Self> {
         let seat = Self::with_standing(key, value)?;
-        let has_ended = matches!(seat.standing, Standing::Reserved { until_s } if until_s <= time_s);
-        has_ended.then_some(Self { standing: Standing::Lapsed, ..seat })
+        let Standing::Reserved { until_s } = seat.standing else { return None };
+        (until_s <= time_s).then_some(Self { standing: Standing::Lapsed { ended_s: Some(until_s) }, ..seat })
     }
 }
 
@@ -96,7 +127,7 @@ impl Serialize for Seat {
             Standing::Sold { paid: Some(paid) } => (0, paid),
             Standing::Redeemed => (1, 0),
             Standing::Reserved { until_s } => (2, until_s.into()),
-            Standing::Lapsed => (3, 0),
+            Standing::Lapsed { ended_s } => (3, ended_s.unwrap_or(0).into()),
         };
         serializer.serialize_bytes(&[&self.account.0[..], &[tag], &number.to_be_bytes()].concat())
     }
@@ -130,7 +161,8 @@ fn parse(bytes: &[u8]) -> Option<Seat> {
             (0, paid) => Standing::Sold { paid: Some(paid) },
             (1, 0) => Standing::Redeemed,
             (2, until_s) => Standing::Reserved { until_s: until_s.try_into().ok()? },
-            (3, 0) => Standing::Lapsed,
+            (3, 0) => Standing::Lapsed { ended_s: None },
+            (3, ended_s) => Standing::Lapsed { ended_s: Some(ended_s.try_into().ok()?) },
             _ => return None,
         },
     };

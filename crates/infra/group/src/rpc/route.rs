@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::Message;
 
 /// One follower at each end.
-const MAX_RELAYS: usize = 2;
+pub(super) const MAX_RELAYS: usize = 2;
 
 /// A node of another group, and how to reach it.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]

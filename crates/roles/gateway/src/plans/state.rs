@@ -59,7 +59,7 @@ pub(super) fn seat(network: &Network, call: &GetSeat) -> Result<Plan, ApiError> 
         let Some(event) = cell(&values[0])?.filter(has_it) else { return Ok(None) };
         let Some(kinds::Seat { account, standing }) = cell(&values[1])? else { return Ok(Some(Seat::Free)) };
         Ok(Some(match standing {
-            Standing::Lapsed => Seat::Free,
+            Standing::Lapsed { .. } => Seat::Free,
             Standing::Reserved { until_s } => Seat::Reserved { account, until: until_s },
             Standing::Sold { paid } => {
                 Seat::Sold { account, paid, refund_price: paid.unwrap_or(event.refund_price()) }
@@ -166,20 +166,20 @@ fn look<T: 'static>(
     read: impl FnOnce(Vec<Value>) -> Result<T, ApiError> + Send + 'static,
     wrap: fn(Reading<T>) -> Reply,
 ) -> Plan {
-    let count = keys.len();
-    Plan::ask(ledger, Request::Look { keys, patient: true }, move |heard| match heard? {
-        Response::Seen { as_of, views, .. } if views.len() == count => {
-            let values = views.iter().map(certain).collect::<Option<_>>().ok_or(ApiError::InDoubt)?;
+    Plan::ask(ledger, Request::Look { keys: keys.clone(), patient: true }, move |heard| match heard? {
+        Response::Seen { as_of, views, .. } if views.len() == keys.len() => {
+            let values =
+                keys.iter().zip(&views).map(certain).collect::<Option<_>>().ok_or(ApiError::InDoubt)?;
             reply(wrap(Reading { value: read(values)?, as_of }))
         }
         _ => Err(MISFIT),
     })
 }
 
-fn certain(view: &View) -> Option<Value> {
+fn certain((key, view): (&Key, &View)) -> Option<Value> {
     view.is_certain().then(|| match view {
         View::Counter(range) => Value::Counter(range.low),
-        View::Cell(cell) => Value::Cell(Hex(cell.value.to_vec())),
+        View::Cell(cell) => Value::Cell(Hex(kinds::Seat::without_end(key, cell.value.clone()).to_vec())),
     })
 }
 

@@ -67,6 +67,11 @@ impl Staged {
         self.bundles.get(id).map(|it| &it.bundle)
     }
 
+    /// Each with the time at which it was last staged.
+    pub(super) fn all(&self) -> impl Iterator<Item = (&CheckedBundle, u64)> {
+        self.bundles.values().map(|it| (&*it.bundle, it.since_ms))
+    }
+
     /// Whether the bundle will be kept for as long as a builder counts on one that it stages at `time_ms`.
     pub(super) fn is_fresh(&self, id: &BundleId, time_ms: u64) -> bool {
         self.bundles.get(id).is_some_and(|it| time_ms < it.since_ms + FRESHLY_STAGED_MS)

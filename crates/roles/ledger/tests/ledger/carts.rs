@@ -98,6 +98,6 @@ fn a_cart_that_a_cut_under_way_has_ended_is_not_free_at_the_block_before() {
     let asked = net.send(gateway(), TICKETS, look(true));
     net.decide(&round, &[Committed]);
     let answer = net.await_answer(asked);
-    assert_eq!(seat_in(&answer).standing, Standing::Lapsed);
+    assert!(matches!(seat_in(&answer).standing, Standing::Lapsed { ended_s: Some(_) }));
     assert!(matches!(answer, Response::Seen { as_of, .. } if as_of.height == round.at(TICKETS).height + 1));
 }

@@ -325,7 +325,8 @@ fn the_built_in_engine_lets_a_reservation_lapse_at_the_cut_and_keeps_that_time_i
     let create = Step { price: 1, accepts: vec![CASH], ..step(action::CREATE_NUMBERED_EVENT) };
     let reserve = Step { to: ALICE.address(), seat: 1, ..step(action::RESERVE_SEATS) };
     let reserved = Standing::Reserved { until_s };
-    let blocks = [(vec![create, reserve], reserved), (vec![], reserved), (vec![], Standing::Lapsed)];
+    let blocks =
+        [(vec![create, reserve], reserved), (vec![], reserved), (vec![], Standing::Lapsed { ended_s: None })];
     for (height, (mut steps, standing)) in (1..).zip(blocks) {
         steps.push(Step { amount: height, ..step(action::SET_LIMIT) });
         let expires_at = until_s + if height == 1 { 0 } else { 60 };

@@ -780,6 +780,23 @@ fn a_chain_of_saved_bundles_lands_on_an_evm_ledger() {
     assert_eq!(story.tally(&ids), [("applied", 6)].into());
 }
 
+/// The last bundle can come before its lender in the check after the cut, and a verdict lends nothing.
+#[test]
+fn a_chain_that_begins_with_a_single_lands_on_an_evm_ledger() {
+    crate::chance::tell_each((100..1000).step_by(135), |age_ms| {
+        let mut story = Story::start_with_rounds(age_ms, network(), genesis(8, 1), ROUND_MS);
+        story.wait_until_slot_age(age_ms);
+        let ids = [0, 1, 2].map(|user| {
+            let pass_on = Step::transfer(CASH, address(user), address(user + 1), (user + 1) * BALANCE);
+            let fee = (user > 0).then(|| Step::transfer(FEES, address(user), SHOP, 1));
+            let hop = story.sign(&Story::user(user), 60, [pass_on].into_iter().chain(fee).collect());
+            story.send(&hop).unwrap()
+        });
+        story.wait_ms(2000);
+        assert_eq!(story.tally(&ids), [("applied", 3)].into());
+    });
+}
+
 /// With slow disks each round is open for longer than a beat, so the shop's balance always has an open part.
 #[test]
 fn a_word_that_every_round_changes_can_be_read() {

@@ -4,10 +4,13 @@
 //! The line may be several links long, so a burst is queued. Light senders do not wait behind it, since a link
 //! has extra room for their bundles. So a line that is too long still takes as much of theirs as fits there.
 
-use std::{collections::BTreeMap, mem};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+};
 
 use sb_group::{Applicant, Holding, Request};
-use sb_protocol::{Load, Name};
+use sb_protocol::{Bundle, Load, Name, Salt};
 
 use super::{
     line::{LEAST_LINE, LIGHT_PART, Line, SlotTime},
@@ -21,6 +24,8 @@ const UNPROVEN_PER_SLOT: usize = Request::MAX_LINK_WEIGHT / 2;
 const LEAST_PER_SLOT: usize = 4 * LEAST_LINE;
 /// The weight of the heavy bundles that get the largest share of a link.
 const LIGHTEST_HEAVY: usize = 5;
+/// So many of the last heavy bundles that were refused are known when they come again.
+const MAX_REFUSED_HEAVY: usize = 64;
 
 /// Whether a bundle of this `weight` from this `sender` may go past a backlog.
 pub(crate) fn is_light(sender: Option<Holding>, weight: usize) -> bool {
@@ -46,6 +51,8 @@ pub(crate) struct Admission {
     line: Line,
     /// What that took in the last slot.
     taken_before: Load,
+    /// Heavy bundles that found the share used up, by their salts and expiries, each with that slot.
+    refused_heavy: VecDeque<((Salt, u32), u64)>,
     /// Whether some of the line had waited for a whole slot when the last one ended. Then it has done all that it can.
     is_standing: bool,
     pace: Pace,
@@ -131,6 +138,20 @@ impl Admission {
         self.pace.has_room()
     }
 
+    /// Whether a heavy `bundle` that finds the share used up was refused in an earlier slot too. It may then have a second
+    /// share, since new ones can use up the first as each slot begins, while its sender pauses.
+    fn has_waited(&mut self, bundle: &Bundle) -> bool {
+        let name = (bundle.salt, bundle.expires_at);
+        if let Some(&(_, slot)) = self.refused_heavy.iter().find(|it| it.0 == name) {
+            return slot != self.time.slot;
+        }
+        if self.refused_heavy.len() == MAX_REFUSED_HEAVY {
+            self.refused_heavy.pop_front();
+        }
+        self.refused_heavy.push_back((name, self.time.slot));
+        false
+    }
+
     /// Takes a bundle unless it would wait too long. That is before it is checked, so that no work is spent on it.
     pub(crate) fn take(&mut self, applicant: Applicant, in_line: usize) -> bool {
         let Applicant { bundle, sender, saving } = applicant;
@@ -138,8 +159,9 @@ impl Admission {
         let light = sender.filter(|_| is_light(sender, weight));
         // Keys and connections are free, so heavy bundles together get only a share of each slot. A burst of them
         // gets two shares in its first slot, as long as that leaves room in the link.
-        let shares = if self.taken_before.is_too_heavy(weight, per_slot / 2) { 1 } else { 2 };
-        if self.line.taken.is_too_heavy(weight, shares * per_slot)
+        let is_burst = !self.taken_before.is_too_heavy(weight, per_slot / 2);
+        if self.line.taken.is_too_heavy(weight, per_slot) && !is_burst && !self.has_waited(bundle)
+            || self.line.taken.is_too_heavy(weight, 2 * per_slot)
             || self.line.taken.is_too_heavy(weight.min(LIGHTEST_HEAVY), per_slot)
         {
             return false;

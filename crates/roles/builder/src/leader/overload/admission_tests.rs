@@ -107,3 +107,24 @@ fn a_ledger_that_keeps_bundles_waiting_slot_after_slot_gets_no_more_until_it_sto
     });
     assert_eq!(rooms, [true, true, false, true]);
 }
+
+/// A sender keeps some heavy bundles in flight, and signs the next as soon as one has landed.
+#[test]
+fn a_refused_heavy_bundle_gets_in_though_new_ones_use_up_the_share_as_each_slot_begins() {
+    let (mut admission, mut salts) = (Admission::default(), 0u64..);
+    let mut sign = || {
+        let Bundle { steps, .. } = bundle([LEDGERS[0], LEDGERS[2]]);
+        let (steps, salt) = (vec![steps; 100].concat(), Salt(salts.next().unwrap().to_be_bytes()));
+        Bundle { steps, salt, ..bundle([LEDGERS[0], LEDGERS[2]]) }
+    };
+    let mut refused = None;
+    for slot in 0..4 {
+        admission.end_slot(time_at(slot * 1000), 0, std::iter::empty());
+        admission.advance(time_at(slot * 1000), 0, 0);
+        let mut take = |bundle: &Bundle| admission.take(Applicant { bundle, sender: BUSY, saving: 0 }, 0);
+        let next = std::iter::repeat_with(&mut sign).find(|it| !take(it)).unwrap();
+        assert!(!take(&next), "it has passed the share in the slot in which it came");
+        assert!(refused.as_ref().is_none_or(take), "it is refused again in slot {slot}");
+        refused = (slot > 0).then_some(next);
+    }
+}

@@ -171,6 +171,16 @@ impl LedgerCopy {
         matches!(part, Part::Run(keys) if self.state.goes_as_planned(keys))
     }
 
+    /// Its effects, if so.
+    pub(crate) fn planned_effects(&self, part: Part) -> Option<Effects> {
+        if let Part::Run(keys) = part { self.state.planned_effects(keys) } else { None }
+    }
+
+    /// As [`Scratch::set_aside`]. A ledger that gives verdicts tries parts in line by itself.
+    pub(crate) fn set_aside(&mut self, effects: &Effects) {
+        self.state.set_aside(effects);
+    }
+
     /// Runs the part of `bundle` with all that has been held as open.
     pub(crate) fn run(&self, bundle: &Bundle, part: Part) -> Verdict {
         match part {

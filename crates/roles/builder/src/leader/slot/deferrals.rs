@@ -11,7 +11,10 @@
 //! Whom a bundle pays is told from its steps alone, so it may never pay. That only puts off a failure.
 
 use hashbrown::{HashMap, HashSet};
-use sb_protocol::{Address, Bundle, BundleId, Name};
+use sb_protocol::{
+    Address, Bundle, BundleId, Name, Step,
+    action::{CREATE_ITEM, DELIST, EARN, REFUND_TICKET, RELEASE_SEATS, RETURN_TICKET, SELL_TICKET},
+};
 
 /// The most weight that waits in this way. Anyone can make a bundle look as if it were about to be paid for.
 /// Those with a silent ledger of their own do not count, since that ledger's backlog has its own bound.
@@ -38,12 +41,29 @@ pub(crate) struct Short<'a> {
 
 /// The accounts to which `bundle` may bring something: whom it pays, and who buys or earns.
 pub(crate) fn credited(bundle: &Bundle) -> impl Iterator<Item = Account> {
-    bundle.steps.iter().map(|step| (step.ledger, if step.payment == 0 { step.to } else { step.from }))
+    bundle.steps.iter().filter_map(|step| match step.action {
+        REFUND_TICKET | RETURN_TICKET | RELEASE_SEATS => None,
+        SELL_TICKET => Some((step.ledger, step.to)),
+        CREATE_ITEM | DELIST => Some((step.ledger, step.from)),
+        _ => Some((step.ledger, if step.payment == 0 { step.to } else { step.from })),
+    })
+}
+
+/// The account whose money, tickets or items a `step` of `bundle` may lack.
+pub(crate) fn debited(bundle: &Bundle, step: &Step) -> Account {
+    let owner = match step.action {
+        REFUND_TICKET | RELEASE_SEATS => step.to,
+        EARN => bundle.payment_of(step).map_or(step.from, |it| it.payee),
+        _ => step.from,
+    };
+    (step.ledger, owner)
 }
 
 /// The accounts from which `bundle` spends.
 pub(crate) fn payers(bundle: &Bundle) -> impl Iterator<Item = Account> {
-    bundle.steps.iter().filter(|step| step.payment == 0).map(|step| (step.ledger, step.from))
+    let spends =
+        |step: &&Step| step.payment == 0 || matches!(step.action, REFUND_TICKET | RETURN_TICKET | EARN);
+    bundle.steps.iter().filter(spends).map(|step| debited(bundle, step))
 }
 
 /// For each account that is short, the earliest turn among the bundles that credit it.

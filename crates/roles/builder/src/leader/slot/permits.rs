@@ -3,7 +3,8 @@
 use sb_protocol::BundleId;
 
 use super::{
-    Slot, World, carts::Carts, claims::Claims, draft::Lane, liveness::Liveness, simulation::Permits,
+    Slot, World, arrivals::Arrivals, carts::Carts, claims::Claims, draft::Lane, liveness::Liveness,
+    simulation::Permits,
 };
 use crate::leader::{Context, staging::Staging};
 
@@ -13,6 +14,8 @@ pub(super) struct Leave<'a, 'b> {
     liveness: &'a Liveness,
     carts: &'a Carts,
     claims: &'a Claims,
+    /// None for a whole link, whose losers would wait for a slot.
+    arrivals: Option<&'a Arrivals>,
     start_ms: u64,
     now_ms: u64,
 }
@@ -23,6 +26,11 @@ impl Permits for Leave<'_, '_> {
             && self.staging.is_staged(id, self.now_ms)
             && !self.carts.must_yield(id)
             && !self.claims.must_yield(id)
+    }
+
+    /// A ledger that never answers in time must not keep its bundles' rivals waiting for long.
+    fn keeps_place(&self, turn: u64) -> bool {
+        self.arrivals.is_some_and(|it| it.is_recent(self.cx.core().first_turn(turn)))
     }
 
     fn may_chain(&self, id: &BundleId) -> bool {
@@ -39,9 +47,18 @@ impl Slot {
         &'a self,
         World { cx, staging, .. }: &'a World<'_, 'b>,
         slot: u64,
-        carts: &'a Carts,
+        (carts, arrivals): (&'a Carts, Option<&'a Arrivals>),
     ) -> Leave<'a, 'b> {
         let (start_ms, now_ms) = (cx.start_ms(slot), cx.host.uptime_ms());
-        Leave { cx, staging, liveness: &self.liveness, carts, claims: &self.claims, start_ms, now_ms }
+        Leave {
+            cx,
+            staging,
+            liveness: &self.liveness,
+            carts,
+            claims: &self.claims,
+            arrivals,
+            start_ms,
+            now_ms,
+        }
     }
 }

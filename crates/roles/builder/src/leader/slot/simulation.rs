@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 
 use super::{
     copy::Part,
-    deferrals::Short,
+    deferrals::{Short, debited},
     draft::{Draft, Drafted, Lane},
+    places::{Places, set_aside, wanted_by},
 };
 use crate::leader::overload::held::Blocked;
 
@@ -20,6 +21,8 @@ const RETRY_FACTOR: usize = 2;
 pub(crate) trait Permits {
     /// If not, the bundle stays as it is until the next round.
     fn may_link(&self, id: &BundleId) -> bool;
+    /// Whether later bundles must leave what the one with this `turn` wants, while one of its ledgers has not answered.
+    fn keeps_place(&self, turn: u64) -> bool;
     /// Whether it may come after lenders that are likely to be void.
     fn may_chain(&self, id: &BundleId) -> bool;
     /// How many parts the ledger of this lane is likely to take. Its other bundles must not hold what others want.
@@ -67,8 +70,13 @@ struct Waiting {
 }
 
 impl Simulation {
-    /// Runs the bundles of `draft` in order. Each that is linked counts as open for those after it.
-    pub(crate) fn run(Draft { bundles, lanes, .. }: &mut Draft, permits: &impl Permits) -> (Self, Linked) {
+    /// Runs the bundles of `draft` in order. Each that is linked counts as open for those after it, as do those that keep
+    /// their `places`.
+    pub(crate) fn run(
+        Draft { bundles, lanes, .. }: &mut Draft,
+        mut places: Places,
+        permits: &impl Permits,
+    ) -> (Self, Linked) {
         let mut order = Vec::from_iter(0..bundles.len());
         run_likely_ones_first(&mut order, bundles, lanes.iter().map(|it| permits.likely_parts(it)).collect());
         let (mut simulation, mut plain, mut effects) = (Self::default(), Vec::new(), Vec::new());
@@ -79,6 +87,11 @@ impl Simulation {
             CheckedBundle::warm(Vec::from_iter(unplanned.map(|it| &*it.bundle)).into_iter());
             for &at in batch {
                 let drafted = &bundles[at];
+                while let Some((earlier, its_lanes)) = places.next_before(drafted.turn) {
+                    if permits.keeps_place(earlier.turn) {
+                        set_aside(&wanted_by(earlier, its_lanes), lanes);
+                    }
+                }
                 match try_plain(drafted, at, lanes, &mut effects) {
                     Ok(true) if permits.may_link(&drafted.id) => {
                         for (&(lane, part), effects) in drafted.parts.iter().zip(&effects) {
@@ -86,7 +99,12 @@ impl Simulation {
                         }
                         plain.push(drafted.turn);
                     }
-                    Ok(_) => simulation.unready.push(at),
+                    Ok(is_known) => {
+                        if !is_known && permits.keeps_place(drafted.turn) {
+                            set_aside(&wanted_by(drafted, lanes), lanes);
+                        }
+                        simulation.unready.push(at);
+                    }
                     Err(waiting) => simulation.waiting.push(waiting),
                 }
             }
@@ -153,6 +171,17 @@ impl Simulation {
         self.unready.iter().map(|&at| (&bundles[at], Stop::Unready)).chain(waiting)
     }
 
+    /// Those that it has linked.
+    pub(crate) fn linked<'a>(&self, draft: &'a Draft) -> impl Iterator<Item = &'a Drafted> {
+        let mut is_linked = vec![true; draft.bundles.len()];
+        self.unready
+            .iter()
+            .copied()
+            .chain(self.waiting.iter().map(|it| it.at))
+            .for_each(|at| is_linked[at] = false);
+        draft.bundles.iter().zip(is_linked).filter_map(|(it, is_linked)| is_linked.then_some(it))
+    }
+
     /// Those that are waiting, and that a credit could help.
     pub(crate) fn short<'a>(
         &self,
@@ -165,7 +194,7 @@ impl Simulation {
                 first_try.map_or_else(|failure| step_that_lacks(&drafted.bundle.bundle, failure), Some)?;
             let (id, bundle, is_stranded) = (drafted.id, &drafted.bundle.bundle, !drafted.is_known(lanes));
             let step = &bundle.steps[usize::from(step) - 1];
-            let (account, fails) = ((step.ledger, step.from), first_try.is_err());
+            let (account, fails) = (debited(bundle, step), first_try.is_err());
             Some(Short {
                 id,
                 turn: first_turn(drafted.turn),

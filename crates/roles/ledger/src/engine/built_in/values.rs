@@ -24,7 +24,7 @@ pub(super) struct Values {
     pub(super) references: Remembered,
     /// When the slot of the last cut began, in seconds since 1970. Reserved seats lapse by it.
     pub(super) time_s: u32,
-    /// Whether those that open parts reserve do so too. See [`sb_protocol::format::since::OPEN_CARTS_LAPSE`].
+    /// Whether those that open parts reserve do so too, and a lapsed cart shows its end. See [`sb_protocol::format::since::OPEN_CARTS_LAPSE`].
     pub(super) lapses_open_carts: bool,
     /// The size of all the cells.
     cells_bytes: u64,
@@ -148,9 +148,17 @@ impl State for Values {
     fn cell(&self, key: &Key) -> CellView {
         let value = match References::used_by(key) {
             Some(uses) => self.references.user(&uses).map(|id| wire::encode(&id).into()),
-            None => self.cells.get(&key.0).map(|value| Seat::shown_at(key, value.clone(), self.time_s)),
+            None => self.cells.get(&key.0).map(|value| self.shown(key, value.clone())),
         };
         CellView { value: value.unwrap_or_default(), ..CellView::default() }
+    }
+}
+
+impl Values {
+    /// How a cell's stored `value` is shown.
+    fn shown(&self, key: &Key, value: Bytes) -> Bytes {
+        let value = Seat::shown_at(key, value, self.time_s);
+        if self.lapses_open_carts { value } else { Seat::without_end(key, value) }
     }
 }
 
@@ -168,7 +176,7 @@ impl State for UnderHolds<'_> {
     fn cell(&self, key: &Key) -> CellView {
         let mut cell = self.holds.over_cell(key, self.values.cell(key));
         if self.values.lapses_open_carts {
-            cell.open_write = cell.open_write.map(|value| Seat::shown_at(key, value, self.values.time_s));
+            cell.open_write = cell.open_write.map(|value| self.values.shown(key, value));
         }
         cell
     }

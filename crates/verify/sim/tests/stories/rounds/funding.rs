@@ -1,6 +1,9 @@
 //! A bundle waits for what is saved and may fund it.
 
-use sb_protocol::{BundleId, Failure, Reason, Status, Step};
+use sb_protocol::{
+    BundleId, Failure, Reason, Status, Step,
+    action::{REFUND_TICKET, SELL_TICKET},
+};
 use sb_sim::Story;
 
 use super::{PROMPT_MS, Scene};
@@ -119,9 +122,7 @@ fn a_ring_of_bundles_without_money_fails_in_a_few_rounds() {
 }
 
 /// The ledger hears of the gift's decision only after the single's time at the cut is up.
-// Known issue 705: a bundle waits for one cut at most.
 #[test]
-#[should_panic(expected = "the last hop has failed")]
 fn a_bundle_waits_for_a_single_that_waits_through_a_cut() {
     let mut scene = Scene::new(0);
     let cut_ms = scene.story.now_ms() + 900;
@@ -140,4 +141,33 @@ fn a_bundle_waits_for_a_single_that_waits_through_a_cut() {
     builders.iter().for_each(|&id| scene.story.freeze(id, false));
     scene.applied_within(chain[0], 2000);
     assert_ne!(scene.outcome_within(chain[1], 2000), NO_CASH, "the last hop has failed");
+}
+
+/// The organizer signs both. The sale brings tickets to its buyer, and the refund takes them from their holder.
+#[test]
+fn a_refund_waits_only_for_a_sale_to_the_holder() {
+    let ([organizer, buyer, stranger], mut genesis) = ([0, 1, 2].map(Story::user), crate::genesis(8, 100));
+    genesis.events[0].organizer = organizer.address();
+    let mut scene = Scene::founded(0, Story::network(&crate::THREE_LEDGERS), genesis);
+    let paused = scene.story.members(FEES);
+    paused.iter().for_each(|&id| scene.story.freeze(id, true));
+    let ticket = |action, to| {
+        let step = Step::new(TICKETS, action, organizer.address());
+        Step { to, asset: crate::GIG, seat: 1, amount: 1, payment: 1, ..step }
+    };
+    let pay = Step::transfer(FEES, buyer.address(), organizer.address(), 1);
+    let mut sale =
+        scene.story.sign(&buyer, 60, vec![pay, Step { price: 1, ..ticket(SELL_TICKET, buyer.address()) }]);
+    sale.signatures.extend(organizer.sign(sale.bundle.clone()).signatures);
+    let sale = scene.auditor.send(&mut scene.story, sale);
+    scene.story.wait_ms(2000);
+    let [good, hopeless] = [buyer, stranger].map(|it| it.address()).map(|to| {
+        scene.post(0, vec![Step::transfer(CASH, organizer.address(), to, 1), ticket(REFUND_TICKET, to)])
+    });
+    let status = scene.outcome_within(hopeless, PROMPT_MS);
+    assert!(matches!(status, Status::Failed(Failure { reason: Reason::NotOwned, .. })), "{status:?}");
+    scene.story.wait_ms(2000);
+    paused.iter().for_each(|&id| scene.story.freeze(id, false));
+    [sale, good].into_iter().for_each(|id| _ = scene.applied_within(id, 5000));
+    scene.audit();
 }

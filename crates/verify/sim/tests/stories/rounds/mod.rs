@@ -8,6 +8,7 @@ mod early;
 mod funding;
 mod late_messages;
 mod overlaps;
+mod places;
 mod steps;
 mod stragglers;
 mod struck_singles;

@@ -59,32 +59,6 @@ fn an_organizer_changes_a_busy_sale_whose_buyers_pay_on_a_slow_or_far_ledger() {
     }
 }
 
-/// Known issue 925. All wait for the cut after the single that creates the event.
-#[test]
-#[should_panic(expected = "the later buyer has the seat")]
-fn the_earlier_buyer_gets_the_last_seat_though_its_ledger_cuts_a_little_later() {
-    let (mut scene, organizer) = (Scene::new(0), Story::user(0).address());
-    scene.story.members(CASH).into_iter().for_each(|id| scene.story.slow_disk(id, 30));
-    let create = Step::new(TICKETS, CREATE_EVENT, organizer);
-    let create =
-        scene.post(0, vec![Step { asset: SHOW, amount: 1, price: 1, accepts: vec![PAYMENTS], ..create }]);
-    scene.applied_within(create, 200);
-    let [earlier, later] = [(1, CASH), (2, FEES)].map(|(user, money)| {
-        let buyer = Story::user(user).address();
-        let id = scene.post(
-            user,
-            vec![Step::transfer(money, buyer, organizer, 1), Step::buy_ticket(TICKETS, buyer, SHOW, 1, 1)],
-        );
-        scene.story.wait_ms(300);
-        id
-    });
-    assert!(
-        !matches!(scene.outcome_within(later, 2000), Status::Applied { .. }),
-        "the later buyer has the seat"
-    );
-    scene.applied_within(earlier, 100);
-}
-
 /// How long the writer of a word waits, while the payments of its readers take writes of `disk_ms`.
 fn evm_writer_waits_ms(disk_ms: u64) -> u64 {
     let mut network = Story::network(&THREE_LEDGERS);
@@ -107,9 +81,7 @@ fn the_writer_of_an_evm_word_lands_though_its_readers_rounds_overlap() {
     assert!(waited_ms <= 1200, "it has waited for {waited_ms} ms");
 }
 
-/// Known issue 923.
 #[test]
-#[should_panic(expected = "it has waited for")]
 fn the_writer_of_an_evm_word_lands_though_its_readers_pay_on_a_slow_ledger() {
     let waited_ms = evm_writer_waits_ms(250);
     assert!(waited_ms <= 1200, "it has waited for {waited_ms} ms");

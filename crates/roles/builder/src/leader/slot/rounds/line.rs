@@ -14,6 +14,7 @@ use hashbrown::HashMap;
 use sb_protocol::{BundleId, CheckedBundle, Load, Name};
 
 use super::super::{
+    arrivals::Arrivals,
     carts::Carts,
     deferrals::{Account, credited},
     draft::{Draft, LeftOut, Limits},
@@ -70,6 +71,7 @@ pub(super) struct Line {
     awaited: BTreeSet<(Account, u64)>,
     /// How often each bundle has been put off in this slot, and by which ledger last.
     put_off: HashMap<BundleId, (u8, Name)>,
+    pub(super) arrivals: Arrivals,
     pub(super) carts: Carts,
 }
 
@@ -105,7 +107,9 @@ impl Line {
     }
 
     /// Releases what has waited for a cut, and returns its weight.
-    pub(super) fn begin_slot(&mut self) -> usize {
+    pub(super) fn begin_slot(&mut self, cx: &Context) -> usize {
+        self.arrivals.begin_slot(cx);
+        self.carts.forget_ended(cx.core());
         self.put_off.clear();
         self.release_all(|until| matches!(until, Until::Cut(_) | Until::Slot))
     }
@@ -260,7 +264,7 @@ impl Line {
                 return weight_seen < most;
             }
             weight_seen += it.weight;
-            self.carts.note(core, it.turn, it.id, &it.bundle.bundle);
+            self.carts.note(core, &self.arrivals, it.turn, it.id, &it.bundle.bundle);
             self.next_turn = it.turn + 1;
         }
         true

@@ -1,13 +1,14 @@
 //! What becomes of the bundles that a round has not linked.
 //!
 //! One that surely fails is judged at once, so that it hears as soon as the winners. It waits for the ledger's next cut
-//! only if a saved single may help it, and for one cut at most. One that depends on this round's bundles is judged once
+//! only if a saved single may help it, and for two cuts at most. One that depends on this round's bundles is judged once
 //! they are settled, and is otherwise tried in the next round. None fails while a pending bundle
 //! [may fund it](super::super::deferrals).
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
+use sb_execution::References;
 use sb_group::Response;
 use sb_protocol::{BundleId, CheckedBundle, Name, sabotage::Bug};
 
@@ -51,9 +52,10 @@ impl Losers {
     }
 
     /// If singles of the ledger of this `lane` may help the bundle `id`: whether it has run them, by the base that it has shown.
+    /// A single can wait through one cut.
     fn has_had_its_cut(&self, id: &BundleId, Lane { copy, .. }: &Lane) -> Option<bool> {
         let &(_, last_cut) = self.helped.get(id).filter(|(helper, _)| *helper == copy.ledger)?;
-        Some(last_cut < copy.base().expect("it has answered").height)
+        Some(last_cut + 1 < copy.base().expect("it has answered").height)
     }
 
     /// Has those of these bundles fail that surely fail on `ledger` at this `moment`.
@@ -72,9 +74,9 @@ impl Losers {
 }
 
 impl Rounds {
-    /// The bundles that may land soon or have just done so, and that a `round` does not have, each with its turn. Its reads
-    /// do not show what a linked bundle brings unless the ledger had got to holding it.
-    fn elsewhere<'a>(
+    /// The bundles that are linked, or have ended since the reads of a `round` went out, each with its turn. Those reads
+    /// do not show such a bundle unless the ledger had got to holding it.
+    fn lately_linked<'a>(
         &'a self,
         cx: &'a Context,
         round: &Round,
@@ -84,21 +86,41 @@ impl Rounds {
             self.decided.iter().filter(move |&&(decided_ms, _)| decided_ms >= begun_ms).map(|(_, it)| it);
         let logged = self.open.values().map(|(it, _)| it).chain(decided).flat_map(Round::drafts);
         let ended = logged.flat_map(|it| &it.bundles).filter(|it| core.turn(&it.id).is_none());
-        let drafted = self
-            .unlogged()
-            .flat_map(Round::drafts)
-            .chain([&self.next])
-            .flat_map(|it| &it.bundles)
-            .chain(ended);
         let open = core.open_rounds().filter(|_| !Bug::FailBeforeOpenRoundsCredit.is_planted());
-        let linked = open.flat_map(|round| round.undecided_ids()).filter_map(|id| core.turn(&id));
+        let linked =
+            open.flat_map(|round| round.undecided_ids()).filter_map(|id| core.in_line_at(core.turn(&id)?));
+        ended.map(|it| (it.turn, &it.bundle)).chain(linked.map(|it| (it.turn, it.bundle)))
+    }
+
+    /// Those, and the others that may land soon and that the `round` does not have.
+    fn elsewhere<'a>(
+        &'a self,
+        cx: &'a Context,
+        round: &Round,
+    ) -> impl Iterator<Item = (u64, &'a Arc<CheckedBundle>)> {
+        let core = cx.core();
+        let drafted = self.unlogged().flat_map(Round::drafts).chain([&self.next]).flat_map(|it| &it.bundles);
         // A void bundle may have gone to the back of the line.
         let is_back = |it: &InLine| core.first_turn(it.turn) != it.turn;
-        let in_line = linked
-            .filter_map(|turn| core.in_line_at(turn))
-            .chain(self.line.left_for_next(cx))
-            .chain(core.in_line_from(self.line.next_turn()).filter(is_back));
-        drafted.map(|it| (it.turn, &it.bundle)).chain(in_line.map(|it| (it.turn, it.bundle)))
+        let in_line =
+            self.line.left_for_next(cx).chain(core.in_line_from(self.line.next_turn()).filter(is_back));
+        let waiting = drafted.map(|it| (it.turn, &it.bundle)).chain(in_line.map(|it| (it.turn, it.bundle)));
+        waiting.chain(self.lately_linked(cx, round))
+    }
+
+    /// The bundles that a `round` has not linked, and that repeat an order which has [lately been](Self::lately_linked). They may
+    /// lack what that has taken, while their keeper's answer is from before it.
+    fn repeats(&self, cx: &Context, round: &Round, simulation: &Simulation) -> HashSet<BundleId> {
+        let reference =
+            |it: &CheckedBundle| it.bundle.reference().map(|it| References::uses(it.from, &it.data));
+        let mut losers = HashMap::<_, Vec<_>>::new();
+        for (it, _) in simulation.rest(&round.draft).filter(|(_, stop)| !matches!(stop, Stop::Unready)) {
+            reference(&it.bundle).into_iter().for_each(|key| losers.entry(key).or_default().push(it.id));
+        }
+        if losers.is_empty() {
+            return HashSet::new();
+        }
+        self.lately_linked(cx, round).filter_map(|(_, it)| losers.remove(&reference(it)?)).flatten().collect()
     }
 }
 
@@ -120,6 +142,9 @@ impl Slot {
         let mut likely = Lenders::to(&short);
         rest().filter(may_land).for_each(|(it, _)| likely.add(first_turn(it.turn), &it.bundle.bundle));
         if !short.is_empty() {
+            // A credit that it could not chain may come from the round itself: by a verdict, or with a seat.
+            let linked = simulation.linked(draft).filter(|_| round.whole.is_none());
+            linked.for_each(|it| likely.add(first_turn(it.turn), &it.bundle.bundle));
             rounds
                 .elsewhere(cx, round)
                 .filter(|(_, it)| !line.carts.must_yield(&it.id))
@@ -153,6 +178,7 @@ impl Slot {
         simulation: &mut Simulation,
     ) {
         self.defer_borrowers(world.cx, rounds, round, simulation);
+        let repeats = rounds.repeats(world.cx, round, simulation);
         let (Round { draft, .. }, Rounds { line, losers, shares, contention, .. }) = (round, rounds);
         // A second group that is only announced has no links, and other rounds go on meanwhile.
         if round.whole.is_some() && world.cx.network.builders.len() > 1 {
@@ -176,6 +202,7 @@ impl Slot {
             }
             match stop {
                 _ if world.cx.core().turn(id).is_none() => {}
+                Stop::Fails(_) if repeats.contains(id) => line.retry(world.cx, id),
                 Stop::Fails(lane) => match self.deferrals.of(id) {
                     None => {
                         let (ledger, has_had_its_cut) = (lane.copy.ledger, losers.has_had_its_cut(id, lane));
@@ -220,7 +247,10 @@ impl Slot {
         for ((ledger, moment), ids) in failing {
             losers.judge(world, ledger, ids, moment);
         }
-        losers.blocked.values_mut().for_each(|ids| ids.retain(|id| !self.deferrals.has(id)));
+        losers
+            .blocked
+            .values_mut()
+            .for_each(|ids| ids.retain(|id| !self.deferrals.has(id) && !repeats.contains(id)));
 
         if round.is_review {
             self.held.replace(&simulation.blocked(draft));

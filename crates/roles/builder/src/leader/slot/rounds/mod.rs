@@ -284,8 +284,7 @@ impl Rounds {
         let mut released = 0;
         if mem::replace(&mut self.slot, slot) != slot {
             self.shares.clear();
-            released += self.line.begin_slot();
-            self.line.carts.forget_ended(cx.core());
+            released += self.line.begin_slot(cx);
         }
         if !self.is_whole() && self.rested.is_none() && cx.host.uptime_ms() >= self.review_at_ms {
             released += *self.rested.insert(self.line.release(Until::Review, usize::MAX));

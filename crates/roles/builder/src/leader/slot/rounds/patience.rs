@@ -127,8 +127,10 @@ impl Patience {
         if cx.host.uptime_ms() < least_ms {
             return least_ms;
         }
-        let own_ms =
-            questions.awaited(question).filter_map(|it| self.votes.of(cx, it)).map(|it| it.last_ms).max();
+        // One that has just become far has shown that only by its reads. A vote takes that round trip, and one to commit.
+        let needs_ms =
+            |it| self.votes.of(cx, it).map_or(0, |it| it.last_ms).max(FACTOR * self.steady_read_ms(cx, it));
+        let own_ms = questions.awaited(question).map(needs_ms).max();
         // Its link's receipts wait too, and a ledger that is slower still cannot cut a block in a slot.
         let own_ms = own_ms.unwrap_or(0).min(cx.network.slot_ms / FACTOR);
         least_ms + (weight() / WEIGHT_PER_MS) as u64 + FACTOR * (self.usual_vote_ms(cx) + own_ms)

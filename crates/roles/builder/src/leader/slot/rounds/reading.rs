@@ -13,6 +13,7 @@ use super::{
         Slot, World,
         copy::Asking,
         draft::{Draft, Lane},
+        places::Places,
         simulation::{Linked, Simulation},
     },
     BUSY_PART, MAX_WEIGHT_ON_LEDGER, Round, Rounds,
@@ -180,11 +181,13 @@ impl Slot {
         rounds: &mut Rounds,
         mut round: Round,
     ) -> Option<(Round, Opening)> {
-        let Round { slot, draft, .. } = &mut round;
+        let Round { slot, draft, whole, .. } = &mut round;
         rounds.line.carts.review(world.cx.core(), draft);
-        self.claims.review(world.cx, draft);
-        let leave = self.leave(world, *slot, &rounds.line.carts);
-        let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, &leave);
+        self.claims.review(world.cx, draft, |it| rounds.patience.slow_voters(world.cx, it.into_iter()));
+        let arrivals = whole.is_none().then_some(&rounds.line.arrivals);
+        let leave = self.leave(world, *slot, (&rounds.line.carts, arrivals));
+        let places = Places::before(draft, rounds.reading.iter().map(|it| &it.round.draft));
+        let (mut simulation, Linked { plain, chained }) = Simulation::run(draft, places, &leave);
         chained.iter().for_each(|_| world.cx.host.reach(Point::Chained));
         let has_linked = plain.len() + chained.len() > 0;
         let opening = Opening { slot: *slot, turns: plain, chained, bases: draft.bases() };

@@ -1,15 +1,15 @@
-// Open bugs that a network from `superbuilder up` shows. docs/reference/limits.md describes each under its number.
+// A bundle that lacks something waits only for those that may bring it.
 
 import assert from 'node:assert/strict'
+import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { newAccount } from './edge/fleet.mjs'
-import { knownIssue } from './known-issue.mjs'
 import { until } from './network.mjs'
 import { startSmallShop } from './small-shop.mjs'
 
 const TICKETS = 'ticketing-0'
 
-knownIssue('861: a hopeless bundle does not wait for a sale that can bring it nothing', /^it has waited/, async (t) => {
+test('a hopeless bundle does not wait for a sale that can bring it nothing', async (t) => {
   const { network, client, alice, bob, sign, send, land } = await startSmallShop(t, '--no-indexer')
   const event = (asset) => ({ ledger: TICKETS, action: 'create-event', asset, amount: 9, price: 10, accepts: ['payments'] })
   await land(alice, event('opera'), event('derby'))
