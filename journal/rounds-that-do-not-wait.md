@@ -209,7 +209,7 @@ These are the waits of [`slow_ledgers`](../crates/verify/sim/examples/slow_ledge
 
 ### Wrong guesses
 
-1. **That a late read could simply become a round.** A slow cut answers a dozen reads at once. Their rounds' offers overtook each other on the simulator's links, and a ledger takes rounds only in rising order, so most were missed. Two offers that leave in one turn can still do that where messages are reordered.
+1. **That a late read could simply become a round.** A slow cut answers a dozen reads at once. Their rounds' offers overtook each other on the simulator's links, and a ledger takes rounds only in rising order, so most were missed. Two entries that were confirmed together still did that, so their offers now leave a millisecond apart.
 2. **That a void bundle shows contention,** as it did. One offer that came after the seal then stopped all rounds for 200 ms.
 3. **That a read could show the moment at which it came, with those open parts that land (O11).** The model found no fault, since it asks only for a point of the chain, and not for real time. An independent test on real processes found one within 15 minutes: [bug 920](reading-busy-keys.md).
    A part is held on one ledger before it is on its slower peer, so such a read dates it to a time at which the peer still denies it.

@@ -154,6 +154,8 @@ pub(crate) struct Rounds {
     attempted: (u64, u64),
     /// When the next round may begin, if the last is over by then.
     due_ms: u64,
+    /// When the last offers went out.
+    offered_ms: Option<u64>,
     /// How long the last rounds have kept the next from beginning.
     length: Times,
     /// The index of the entry that decided the last round. Its decisions leave once that is confirmed.

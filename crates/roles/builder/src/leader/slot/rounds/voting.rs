@@ -180,6 +180,10 @@ impl Slot {
         if let Wait::NotBegun { index, proposed_ms } = voting.wait
             && index <= world.cx.confirmed_index()
         {
+            // A ledger misses a round that a later one has overtaken, so offers never leave together.
+            if rounds.offered_ms.replace(now_ms) == Some(now_ms) {
+                return now_ms + 1;
+            }
             if let Some(proposed_ms) = proposed_ms {
                 rounds.patience.note_commit(now_ms - proposed_ms);
                 world.cx.host.observe("round_logged_ms", now_ms - proposed_ms);
