@@ -16,10 +16,10 @@ Without rounds the same happened to a part that had landed beside one that staye
 
 ## What is left
 
-Known issue 33a stays open: one ledger has finalized its block, and prunes it before another ledger finalizes its own. Two ways were thought through, and neither was built.
+One ledger could still finalize its block, and prune it before another ledger finalized its own. Two ways were thought through, and [the second has since been built](33-a-late-bundle-had-no-receipt.md).
 
 - Every ledger waits with its pruning for all others. One ledger that is down would then fill every disk, which the builder group sets links aside to avoid.
 - The builder group already keeps such a link, with each ledger's places. To make a receipt it lacks only the other ledgers' signed headers. It would have to fetch and log those, and keep the link and its statuses for a retention after the last ledger has settled.
   That needs a new request and a new command, and is the way to try.
 
-The same would mend the rest of 33b, in which the ledgers have finalized a link, and its builder group then cannot answer for longer than their retention.
+It does not mend the rest of known issue 33, in which the ledgers have finalized a link, and its builder group then cannot answer for longer than their retention.

@@ -312,6 +312,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A restore split bundles, and said that it split none](805-a-restore-split-bundles.md)
 - [A restored network had no backup until every owner had consented](806-no-backup-before-an-owners-consent.md)
 - [Receipts were pruned before they could be fetched](807-receipts-pruned-before-they-existed.md)
+- [A bundle that one ledger settled late never had a receipt](33-a-late-bundle-had-no-receipt.md)
 - [An organizer took free seats, or refunded in another money](811-refunds-without-the-holder.md)
 - [Filters lost and repeated logs](812-filters-lost-logs.md)
 - [A poll made a sound leader report faulty memory](813-a-poll-blamed-the-leaders-memory.md)

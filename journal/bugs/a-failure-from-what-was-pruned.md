@@ -82,7 +82,7 @@ The group now asks once more, and the ledger says whether it has pruned anything
 ## A receipt that is never there
 
 Found by an independent tester, and reproduced in the simulator. A receipt needs a block of each ledger, and each counts the retention from its own settling. If one settles more than a retention after another, the receipt is first in doubt and then *pruned*.
-The bundle is whole. To mend it, every ledger would have to keep its blocks for as long as any other is down. That is known issue 33.
+The bundle is whole. [The builder group now keeps what such a receipt needs](33-a-late-bundle-had-no-receipt.md).
 
 ## What the same tester found beside it
 

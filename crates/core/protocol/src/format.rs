@@ -92,6 +92,8 @@ pub mod since {
     pub const OVERLAPPING_ROUNDS: u16 = 12;
     /// A ledger can ask a builder group what it has committed, and so answer a read of a key that has open parts.
     pub const TALLIES: u16 = 12;
+    /// A builder group keeps what receipts need of a link that one ledger settles long after the others.
+    pub const LATE_RECEIPTS: u16 = 12;
 }
 
 /// One format. What it adds to the types is decided where they are used, by its number.

@@ -18,6 +18,29 @@ pub struct PartProof {
     pub proof: Proof,
 }
 
+/// All that the [`PartProof`]s of one link on one ledger are made from.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Places {
+    /// The block.
+    pub block: SignedHeader,
+    /// The ids of the link's section, with the void ones.
+    pub ids: Vec<BundleId>,
+}
+
+impl Places {
+    /// Whether `ledger` has signed them as those of `link`.
+    pub fn are_of(&self, network: &Network, ledger: Name, link: LinkAt) -> bool {
+        let proves = |&id: &BundleId| self.prove(id)?.proves(&id, ledger, Some(link), network);
+        self.ids.first().and_then(proves) == Some(true)
+    }
+
+    /// The proof of the last place of `id`. No earlier one can have landed.
+    pub fn prove(&self, id: BundleId) -> Option<PartProof> {
+        let place = self.ids.iter().rposition(|&it| it == id)?;
+        Some(PartProof { block: self.block.clone(), proof: Tree::new(&self.ids).proof(place) })
+    }
+}
+
 /// Shows that a builder group committed a bundle, by its certificate for the bundle's first ledger, or for another if that part was restored.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

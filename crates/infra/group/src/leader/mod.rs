@@ -137,7 +137,8 @@ impl<L: Leader> Leadership<L> {
 
     /// Has a read wait until the group has confirmed its leader.
     fn confirm(&mut self, cx: &mut Context<L>, call: Call, request: Request) {
-        let cost = if call.from.is_gateway() { request.read_cost(cx.time_ms()) } else { CALL_COST };
+        let is_metered = call.from.is_gateway() || matches!(request, Request::Places { .. });
+        let cost = if is_metered { request.read_cost(cx.time_ms()) } else { CALL_COST };
         if !cx.resources.responder.charge(call, cost) {
             return cx.answer(call, Response::Trouble(Trouble::Unavailable));
         }

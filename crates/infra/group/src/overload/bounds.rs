@@ -99,7 +99,7 @@ impl Request {
                 let in_rounds: usize = rounds.iter().map(|round| round.parts.len().max(1)).sum();
                 is_builder && certificate.parts.len().max(in_rounds) <= MAX_OFFERED_PARTS
             }
-            Self::Pass { .. } | Self::OpenLinks | Self::Tally(_) => is_builder,
+            Self::Pass { .. } | Self::OpenLinks | Self::Tally(_) | Self::Places { .. } => is_builder,
             Self::LookSettled(_) | Self::QueryAwaiting { .. } => false,
             _ => is_gateway,
         }

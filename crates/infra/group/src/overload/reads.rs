@@ -5,7 +5,7 @@ use sb_protocol::{BundleId, NodeId};
 
 use crate::{FairQueue, Request};
 
-/// The cost of any call, which is all that a builder's read counts for: its slot bounds those.
+/// The cost of any call, which is all that a builder's read of memory counts for: its slot bounds those.
 pub(crate) const CALL_COST: usize = 4;
 /// The most that one caller's unanswered reads may cost. Each caller has this to itself, and it has
 /// room for a gateway's four windows, for its watches, and for reads that it has given up.
@@ -54,6 +54,7 @@ impl Request {
                 Self::Block(_)
                 | Self::Certificate { .. }
                 | Self::SettledCertificate { .. }
+                | Self::Places { .. }
                 | Self::SettledRounds { .. } => Self::LONG_READ_COST.into(),
                 _ => 0,
             }

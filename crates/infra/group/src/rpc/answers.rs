@@ -25,6 +25,8 @@ impl Response {
             (_, Self::Header(seal)) => seal.header.height <= MAX_HEIGHT,
             (_, Self::Base { base, .. } | Self::Checked { base, .. }) => base.height <= MAX_HEIGHT,
             (_, Self::CommitProof(proof)) => proof.0.len() <= MAX_PARTS,
+            (_, Self::LateProof(proof)) => proof.0.len() <= MAX_PARTS && proof.0.len() == proof.2.len(),
+            (_, Self::Places(places)) => places.ids.len() <= Request::MAX_LINK_WEIGHT,
             (_, Self::OpenLinks(shown)) => shown.links.len() <= MAX_OPEN_LINKS * network.builders.len(),
             _ => true,
         }

@@ -7,8 +7,8 @@ use sb_execution::{Key, Reading, View};
 use sb_host::{Channel, Host};
 use sb_protocol::{
     AsOf, Base, BlockSummary, Bundle, BundleId, Cancellation, Certificate, CommitProof, Failure, Hash,
-    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, PlaceProof, Pulse, Reason, Refusal, RoundDecision,
-    RoundVote, SignedBundle, SignedHeader, Status, Vote, wire,
+    Hasher, LinkAt, Name, NodeId, PartProof, PartStatus, PlaceProof, Places, Pulse, Reason, Refusal,
+    RoundDecision, RoundVote, SignedBundle, SignedHeader, Status, Vote, wire,
 };
 use serde::{Deserialize, Serialize};
 
@@ -233,6 +233,8 @@ pub enum Request {
     /// From format 12: as a `Watch`, for the answer to a `Query`. Its `Watched` gives that answer if it never changed, and was
     /// never in doubt.
     WatchQuery { token: u64, question: Bytes },
+    /// From format 12, builder to a ledger: the places of the group's link in the finalized block at `height`.
+    Places { height: u64 },
 }
 
 impl Request {
@@ -341,6 +343,11 @@ pub enum Response {
     /// From format 11, to a `Save` that watches: as `Saved`, where some singles `ran` as this call saved them. Those are
     /// final without being repeats, and get no notice.
     SavedAndRan { verdicts: Vec<Result<(BundleId, Status), Refusal>>, ran: Vec<bool> },
+    /// To `Places`.
+    Places(Box<Places>),
+    /// From format 12, to `CommitProof`, if some ledger has settled that link late. It adds the proof of each ledger's part
+    /// that the group has kept.
+    LateProof(Box<(Vec<Name>, CommitProof, Vec<Option<PartProof>>)>),
 }
 
 /// A ledger's word on its part of a bundle. Steps are numbered within the bundle, from 1.
@@ -400,6 +407,8 @@ impl Response {
             | Self::Certificate(_)
             | Self::CommitProof(_)
             | Self::CommittedInLostLink
+            | Self::Places(_)
+            | Self::LateProof(_)
             | Self::AskLedgerAt(_) => {}
             // Only a builder group hears these, for its links.
             Self::Staged(_)

@@ -18,9 +18,9 @@ use super::{BuilderCommand, BuilderState, Head};
 use crate::Link;
 
 /// The most bundles in the links that are set aside. Any more stay in the record log.
-const MAX_ASIDE: usize = 4 * Request::MAX_LINK_WEIGHT;
+pub(super) const MAX_ASIDE: usize = 4 * Request::MAX_LINK_WEIGHT;
 /// A link counts for so many bundles besides its own.
-const LINK_COST: usize = 1024;
+pub(super) const LINK_COST: usize = 1024;
 /// Links are read from the record log in line, so only for about so many bundles at a time.
 const MAX_READ: usize = 32 * LINK_COST;
 /// More links than can be set aside.
@@ -112,13 +112,15 @@ impl BuilderState {
     }
 
     /// Takes only a link that is the same as in the record log, since its record there will go.
-    pub(super) fn set_aside(&mut self, ledger: Name, links: Vec<Arc<Link>>) {
-        let Head { kept, aside, .. } = &mut self.head;
-        let is_true = |link: &Arc<Link>| {
-            let run = kept.get(&ledger).and_then(|it| it.0.get(&link.number));
-            run.is_some_and(|run| run.checksum == Some(crc32fast::hash(&wire::encode(link))))
-        };
-        Arc::make_mut(aside).extend(links.into_iter().filter(is_true).map(|link| (link.number, link)));
+    pub(super) fn set_aside(&mut self, ledger: Name, mut links: Vec<Arc<Link>>) {
+        links.retain(|link| self.is_as_shelved(ledger, link));
+        Arc::make_mut(&mut self.head.aside).extend(links.into_iter().map(|link| (link.number, link)));
+    }
+
+    /// Whether `link` is kept for `ledger`, and is the same as in the record log.
+    pub(super) fn is_as_shelved(&self, ledger: Name, link: &Link) -> bool {
+        let run = self.head.kept.get(&ledger).and_then(|it| it.0.get(&link.number));
+        run.is_some_and(|run| run.checksum == Some(crc32fast::hash(&wire::encode(link))))
     }
 
     /// What sets aside the next few links that `ledger` may lack, up to the number `last`. This reads the disk.
@@ -156,7 +158,7 @@ impl BuilderState {
     }
 
     /// The numbers of the links that are kept for `ledger`, run by run.
-    pub(super) fn kept_runs(&self, ledger: Name) -> impl Iterator<Item = RangeInclusive<u64>> {
+    pub(crate) fn kept_runs(&self, ledger: Name) -> impl Iterator<Item = RangeInclusive<u64>> {
         self.head.kept.get(&ledger).into_iter().flat_map(|it| &it.0).map(|(&first, run)| first..=run.last)
     }
 

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use sb_client::{ApiError, Item, Report, api::Reply};
 use sb_group::{CancelOutcome, NoStatus, Request, Response};
 use sb_protocol::{
-    Bundle, BundleId, Cancellation, CommitProof, Name, Network, Receipt, Refusal, Status, sabotage::Bug,
+    Bundle, BundleId, Cancellation, CommitProof, Name, Network, PartProof, Receipt, Refusal, Status,
+    sabotage::Bug,
 };
 
 use super::{Heard, MISFIT, Plan, known_home, reply};
@@ -91,18 +92,18 @@ pub(super) fn place_proof(network: &Network, id: BundleId) -> Result<Plan, ApiEr
 pub(super) fn receipt(network: &Arc<Network>, id: BundleId) -> Result<Plan, ApiError> {
     let home = known_home(network, &id)?;
     if id.single_on().is_some() {
-        return Ok(part_proofs(id, &[home], None));
+        return Ok(part_proofs(id, &[home], None, Vec::new()));
     }
     let network = network.clone();
     Ok(Plan::ask(home, Request::CommitProof(id), move |heard| {
-        let proof = match heard? {
-            Response::CommitProof(proof) => proof,
+        let (ledgers, commit, kept) = match heard? {
+            Response::CommitProof(proof) => (proof.0, proof.1, Vec::new()),
+            Response::LateProof(proof) => *proof,
             Response::CommittedInLostLink => return Ok(receipt_from_ledgers(&network, home, id)),
             _ => return Err(MISFIT),
         };
-        let (ledgers, commit) = *proof;
         ledgers.iter().try_for_each(|&ledger| network.ledger(ledger).map(drop).ok_or(MISFIT))?;
-        Ok(part_proofs(id, &ledgers, Some(commit)))
+        Ok(part_proofs(id, &ledgers, Some(commit), kept))
     }))
 }
 
@@ -145,15 +146,28 @@ fn receipt_from_ledgers(network: &Arc<Network>, group: Name, id: BundleId) -> Pl
     Plan::Ask(questions, Box::new(sequel))
 }
 
-fn part_proofs(id: BundleId, ledgers: &[Name], commit: Option<CommitProof>) -> Plan {
+/// If one ledger has settled the bundle late, its home has `kept` the proofs that the others may have pruned.
+fn part_proofs(
+    id: BundleId,
+    ledgers: &[Name],
+    commit: Option<CommitProof>,
+    kept: Vec<Option<PartProof>>,
+) -> Plan {
     let sequel = |heard: Vec<Heard>| {
         let (mut bundle, mut parts) = (None, Vec::new());
+        let mut kept = kept.into_iter();
         for heard in heard {
-            let Response::PartProof(proof) = heard? else { return Err(MISFIT) };
-            bundle = Some(proof.0);
-            parts.push(proof.1);
+            match (heard, kept.next().flatten()) {
+                (Err(ApiError::Pruned), Some(proof)) => parts.push(proof),
+                (heard, _) => {
+                    let Response::PartProof(proof) = heard? else { return Err(MISFIT) };
+                    bundle = Some(proof.0);
+                    parts.push(proof.1);
+                }
+            }
         }
-        reply(Reply::GetReceipt(Receipt { bundle: bundle.ok_or(MISFIT)?, parts, commit }))
+        let lacking = if parts.is_empty() { MISFIT } else { ApiError::Pruned };
+        reply(Reply::GetReceipt(Receipt { bundle: bundle.ok_or(lacking)?, parts, commit }))
     };
     Plan::Ask(ledgers.iter().map(|&ledger| (ledger, Request::PartProof(id))).collect(), Box::new(sequel))
 }

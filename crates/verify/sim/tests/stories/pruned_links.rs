@@ -426,9 +426,7 @@ fn the_receipt_of_a_bundle_from_before_a_restore_is_pruned_and_not_in_doubt() {
     assert_eq!(story.ask(0, GetReceipt { id }), Err(ApiError::Pruned));
 }
 
-// Known issue: each ledger counts the retention from its own settling.
 #[test]
-#[should_panic(expected = "it never had a receipt")]
 fn a_bundle_has_a_receipt_though_one_ledger_settles_it_later_than_the_retention() {
     let (mut story, _) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
     story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
@@ -444,6 +442,51 @@ fn a_bundle_has_a_receipt_though_one_ledger_settles_it_later_than_the_retention(
     assert_eq!(story.balance(CASH, SHOP), Ok(1), "the story needs a payment");
     assert!(matches!(story.ask(0, GetPart { ledger: TICKETS, id }), Ok(PartStatus::Included { .. })));
     assert!(has_had_one, "it never had a receipt");
+}
+
+/// Known issue 33.
+#[test]
+#[should_panic(expected = "it has a receipt")]
+fn a_bundle_has_a_receipt_though_its_builder_group_is_out_for_the_retention_after_its_blocks_are_finalized() {
+    let (mut story, _) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
+    let id = buy(&mut story, 1);
+    story.wait_ms(2000);
+    let archives = story.archives();
+    story.lose(move |_, from, to, _| from.group == BUILDER && archives.contains(&to));
+    story.wait_ms(30_000);
+    story.heal();
+    story.wait_ms(3000);
+    story.ask(0, GetReceipt { id }).expect("it has a receipt");
+}
+
+/// Three ledgers settle it more than a retention apart. The builder group restarts from its checkpoints in between.
+#[test]
+fn a_late_bundles_receipt_is_good_and_lasts_for_a_retention_after_its_last_ledger_has_settled_it() {
+    let (mut story, _) = start(Network { retention_s: Some(8), ..Story::network(&THREE_LEDGERS) });
+    story.lose(|_, _, to, message| to.group != CASH && is_certificate(message));
+    let buyer = Story::user(1);
+    let mut steps = buy_seats(buyer.address(), CASH, 1, 1);
+    steps.push(Step::transfer(FEES, buyer.address(), SHOP, 1));
+    let purchase = story.sign(&buyer, 3, steps);
+    let id = story.send(&purchase).unwrap();
+    story.wait_ms(20_000);
+    story.heal();
+    story.lose(|_, _, to, message| to.group == TICKETS && is_certificate(message));
+    story.wait_ms(20_000);
+    let builders = story.members(BUILDER);
+    builders.iter().for_each(|&id| story.crash(id));
+    builders.iter().for_each(|&id| story.boot(id));
+    story.wait_ms(5000);
+    assert_eq!(story.ask(0, GetPart { ledger: FEES, id }), Ok(PartStatus::Pruned), "the story needs that");
+
+    story.heal();
+    for wait_ms in [2000, 5000] {
+        story.wait_ms(wait_ms);
+        let receipt = story.ask(0, GetReceipt { id }).expect("it has a receipt");
+        assert_eq!(receipt.verify(story.newest_network()), Ok(id));
+    }
+    story.wait_ms(20_000);
+    assert_eq!(story.ask(0, GetReceipt { id }), Err(ApiError::Pruned));
 }
 
 #[test]

@@ -133,11 +133,12 @@ fn a_busy_key_is_read_without_a_pause_of_the_rounds() {
     });
 }
 
-/// The slow builder group leaves much time for singles and decisions between a question and its tally.
+/// Tallies and decisions are slow to reach the ledger, so many singles land between a question and its answer.
 #[test]
 fn a_read_of_a_busy_key_has_its_place_in_real_time_among_bundles_and_singles() {
     tell_each([(0, 30), (1, 70), (2, 130), (3, 270)], |(seed, single_ms)| {
-        let mut scene = Scene::with_slow_disks(seed, &[(BUILDER, 20), (FEES, 60)]);
+        let mut scene = Scene::with_slow_disks(seed, &[(BUILDER, 10), (FEES, 60)]);
+        scene.story.delay_by(|from, to| if (from.group, to.group) == (BUILDER, CASH) { 50 } else { 0 });
         scene.read_beside_a_sale(single_ms, |_, _| ());
         assert!(single_ms < 100 || scene.story.times_reached(Point::ReadByTally) > 0);
         scene.audit();
