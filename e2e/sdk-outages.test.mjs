@@ -77,6 +77,12 @@ knownIssue('855: in a restored network, a single reads as never though another a
   assert.ok((await client.status(id)).never, 'it is not ruled out')
 })
 
+test('in a restored network, a single whose id the client has computed reads as never though another added ledger has left', async (t) => {
+  const script = (method, { id }) => ({ result: method === 'sb_getStatus' ? { id, status: Status.unknown, never: true } : [HAS_LEFT] })
+  const client = await connect(await gateway(t, script, () => ({ ...infoWith('founding', 'added', 'gone'), fixedPlaces: 1 })))
+  assert.ok((await client.status(client.id(single(client, 'added')))).never, 'it is not ruled out')
+})
+
 test('a send that is refused for overload is never left for long, nor repeated sooner than asked', async (t) => {
   const refusal = (retryAfterMs) => ({ error: { code: Code.overloaded, message: '', data: { refused: { overloaded: { retryAfterMs } } } } })
   const script = () => (pauses.length < 6 ? refusal(pauses.length < 5 ? 1000 : 4000) : { result: ID })

@@ -17,4 +17,7 @@
 
 **What is left** (known issue 144c). A watcher of one contract uses `eth_getLogs`, and asks for none until the height has passed its own. One that comes back after that asks what any new watcher might. No answer can help either.
 
+A quiet watcher whose last log is pruned asks for a filter from a pruned block, and hears 4444 from then on (found as 1046). To begin at the oldest block instead would hide a real gap from a watcher that was away.
+The new filter does not name the old one, whose cursor could tell the two apart. So it keeps the error.
+
 **Test.** `only_a_watcher_of_the_chain_that_was_given_up_goes_back_to_where_it_forked`. The case was run again with viem on real processes.

@@ -24,4 +24,12 @@ The SDK repeats a call after a second of silence, so at 40% of the capacity one 
 ## What is left
 
 - At 8,000 tx/s with 3 million users, the one writer filled its core within four minutes in one run, and the lag rose from 1 s to 2 to 4 s. A second run kept up for 200 s. Tables that are keyed by account change more pages for each transaction as they grow.
+  A model of its writes in SQLite alone had 2.5 million accounts, and changed 10,000 of them in a cut, on tmpfs and busy cores. No setting was worth taking without a run at full size:
+
+  | ms of CPU and MB written, for one cut | as it is, in two runs | holdings written in order | with a memory map |
+  | --- | --- | --- | --- |
+  | pages of 4 KiB | 320 and 112; 299 and 122 | 289 and 113 | 282 and 114 |
+  | pages of 1 KiB | 318 and 40; 348 and 50 | 321 and 43 | 367 and 47 |
+
+  Folding the log is a tenth of that, so a thread for it would gain little. Small pages would help a slow disk. The cure is a history that is only appended to, which older releases could not read.
 - By reading, the calls of a WebSocket that has closed are still run.

@@ -2,14 +2,16 @@
 // lose them. A ledger that is then added again may get another place, and its singles other ids.
 
 import type { Hex } from 'viem'
-import { LINKED } from './bundle.js'
+import { bundleId, LINKED } from './bundle.js'
 import type { Gateways } from './gateways.js'
-import type { FullNetworkInfo } from './types.js'
+import type { Bundle, FullNetworkInfo } from './types.js'
 
 /** A client that makes calls reads the network again this often. */
 const BUSY_READ_GAP_MS = 10_000
 /** And one that makes none, this often. */
 const IDLE_READ_GAP_MS = 60_000
+/** So many of the ids that a client has computed are remembered. */
+const MAX_OWN_IDS = 10_000
 
 /** Another id that the same single may have. It `isLikely` if a restore may have moved that ledger, or this client has seen it move. */
 export type Alias = { id: Hex; isLikely: boolean }
@@ -28,6 +30,8 @@ export class KnownNetwork {
   #askedAtMs = performance.now()
   /** Each place and name that an earlier `info` had together. */
   #places = new Set<string>()
+  /** The ids with aliases that it has computed, oldest first. It has seen the ledger that each of those means. */
+  #ownIds = new Set<Hex>()
 
   constructor(
     private readonly gateways: Gateways,
@@ -81,13 +85,20 @@ export class KnownNetwork {
     this.info = info
   }
 
+  idOf(bundle: Bundle): Hex {
+    const id = bundleId(this.info, bundle)
+    if (mayHaveAliases(id)) this.#ownIds.add(id)
+    if (this.#ownIds.size > MAX_OWN_IDS) this.#ownIds = new Set([...this.#ownIds].slice(MAX_OWN_IDS / 2))
+    return id
+  }
+
   /** The ids that a single has if `id` was computed when its ledger had another place. */
   aliasesOf(id: Hex): Alias[] {
     const { network, fixedPlaces } = this.info
     return network.ledgers.flatMap(({ name }, place) => {
       if (place === 0 || place === placeIn(id)) return []
       const alias = `${id.slice(0, 10)}${place.toString(16).padStart(4, '0')}${id.slice(14)}` as Hex
-      const mayHaveMoved = Math.min(place, placeIn(id)) >= (fixedPlaces ?? Infinity)
+      const mayHaveMoved = !this.#ownIds.has(id) && Math.min(place, placeIn(id)) >= (fixedPlaces ?? Infinity)
       return [{ id: alias, isLikely: mayHaveMoved || this.#places.has(`${placeIn(id)} ${name}`) }]
     })
   }
