@@ -46,7 +46,7 @@ A stranger can keep a bundle without funds pending, by naming its account in a b
 
 ## Two more cases
 
-**A single that waits through a cut.** A bundle waited for one cut, and failed if its single was deferred at that one. A single waits through one cut at most, so the bundle now waits for two, as long as its ledger says that a single may help (`a_bundle_waits_for_a_single_that_waits_through_a_cut`).
+**A single that waits through a cut.** A bundle waited for one cut, and failed if its single was deferred at that one. A single waits through one cut at most, and only if that cut has waited for it in vain. So after a late cut the bundle now waits for one more, if its ledger still says that a single may help (`a_bundle_waits_for_a_single_that_waits_through_a_cut`).
 
 **A lender in the same round (1000).** An independent test found that on an EVM ledger, "top up, pay, pay on" failed its last bundle in 26 of 39 chains. The round's own linked bundles were no lenders, since a chain covers those. But a verdict lends nothing, and neither does a numbered seat.
 They now count (`a_chain_that_begins_with_a_single_lands_on_an_evm_ledger`, and the refund in `a_refund_waits_only_for_a_sale_to_the_holder`).

@@ -1,7 +1,7 @@
 //! What becomes of the bundles that a round has not linked.
 //!
 //! One that surely fails is judged at once, so that it hears as soon as the winners. It waits for the ledger's next cut
-//! only if a saved single may help it, and for two cuts at most. One that depends on this round's bundles is judged once
+//! only if a saved single may help it, and for one cut at most, or two if that is late. One that depends on this round's bundles is judged once
 //! they are settled, and is otherwise tried in the next round. None fails while a pending bundle
 //! [may fund it](super::super::deferrals).
 
@@ -34,6 +34,8 @@ const MAX_RETRIED_WEIGHT: usize = 2048;
 /// ...and beyond that the first few of each signer, up to this weight. The rest wait for the review.
 const MAX_RETRIED_FIRSTS_WEIGHT: usize = 4 * MAX_RETRIED_WEIGHT;
 const FIRSTS_PER_SIGNER: usize = 4;
+/// A cut that has given up on a deferred single has taken one part in this many of its slot at least.
+const LATE_CUT_PART: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Losers {
@@ -52,10 +54,12 @@ impl Losers {
     }
 
     /// If singles of the ledger of this `lane` may help the bundle `id`: whether it has run them, by the base that it has shown.
-    /// A single can wait through one cut.
-    fn has_had_its_cut(&self, id: &BundleId, Lane { copy, .. }: &Lane) -> Option<bool> {
+    /// A single can wait through one cut, but only after that cut has waited for it in vain, and so is late.
+    fn has_had_its_cut(&self, cx: &Context, id: &BundleId, Lane { copy, .. }: &Lane) -> Option<bool> {
         let &(_, last_cut) = self.helped.get(id).filter(|(helper, _)| *helper == copy.ledger)?;
-        Some(last_cut + 1 < copy.base().expect("it has answered").height)
+        let base = copy.base().expect("it has answered");
+        let is_late = cx.since_ms(base.slot) >= cx.network.slot_ms / LATE_CUT_PART;
+        Some(last_cut + u64::from(is_late) < base.height)
     }
 
     /// Has those of these bundles fail that surely fail on `ledger` at this `moment`.
@@ -137,7 +141,7 @@ impl Slot {
             Stop::Unready => !line.carts.must_yield(&it.id),
             _ if round.whole.is_some() && !it.is_known(&draft.lanes) => true,
             Stop::Depends(..) => round.whole.is_none(),
-            Stop::Fails(lane) => losers.has_had_its_cut(&it.id, lane) == Some(false),
+            Stop::Fails(lane) => losers.has_had_its_cut(cx, &it.id, lane) == Some(false),
         };
         let mut likely = Lenders::to(&short);
         rest().filter(may_land).for_each(|(it, _)| likely.add(first_turn(it.turn), &it.bundle.bundle));
@@ -158,7 +162,7 @@ impl Slot {
             // A whole round comes just after the cut, which has run the singles from before its bundles.
             Stop::Fails(_) if round.whole.is_some() => false,
             Stop::Fails(lane) => {
-                losers.has_had_its_cut(&it.id, lane).is_none() && !self.deferrals.needs_lender(&it.id)
+                losers.has_had_its_cut(cx, &it.id, lane).is_none() && !self.deferrals.needs_lender(&it.id)
             }
             // Beside other groups, a busy wallet always has such a lender, and its losers would hear slots late.
             Stop::Depends(..) => round.whole.is_some() && cx.network.builders.len() == 1,
@@ -205,7 +209,8 @@ impl Slot {
                 Stop::Fails(_) if repeats.contains(id) => line.retry(world.cx, id),
                 Stop::Fails(lane) => match self.deferrals.of(id) {
                     None => {
-                        let (ledger, has_had_its_cut) = (lane.copy.ledger, losers.has_had_its_cut(id, lane));
+                        let (ledger, has_had_its_cut) =
+                            (lane.copy.ledger, losers.has_had_its_cut(world.cx, id, lane));
                         // While it waits for the cut, other bundles may bring what it lacks, or take what the singles bring.
                         helped_weight += if has_had_its_cut == Some(false) { bundle.weight() } else { 0 };
                         if has_had_its_cut != Some(false) || helped_weight <= MAX_RETRIED_WEIGHT {
