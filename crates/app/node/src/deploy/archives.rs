@@ -123,7 +123,7 @@ impl Deployment {
     }
 
     /// The archives that say that they serve `group`, and are not cut off.
-    fn keepers(&self, group: Name) -> Vec<NodeId> {
+    pub(super) fn keepers(&self, group: Name) -> Vec<NodeId> {
         let keeper = |it: &NodeStatus| {
             let archive = it.role.archive.as_ref().filter(|archive| !archive.is_cut_off())?;
             archive.groups.get(&group)?.is_serving.then_some(it.id)

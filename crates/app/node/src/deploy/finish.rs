@@ -19,7 +19,7 @@ use crate::{NetworkFile, operator::SAVED_NETWORK};
 enum Concern<'a> {
     /// Those of these nodes.
     Only(&'a [NodeId]),
-    /// All but the owners' ledgers that a change of the authority goes on without.
+    /// All but the owners' ledgers that a change of the authority goes on without, or that stay down.
     AllBut(BTreeSet<Name>),
 }
 
@@ -42,13 +42,16 @@ impl Deployment {
         self.lock = None;
         let sizes =
             BTreeMap::from_iter(nodes.into_iter().flatten().map(|id| (id.group, self.least_size(id.group))));
-        let concern = nodes.map_or_else(|| Concern::AllBut(self.excused_ledgers()), Concern::Only);
+        let (excused, begun) = (self.excused_ledgers(), Instant::now());
         let (mut silent, mut last_busy) = (Vec::new(), Instant::now());
         let finished = persist(patience, async || {
             let mut turn = Self::take_turn(self.operator.clone())?;
             turn.check_not_undone(&sizes)?;
             turn.survey().await?;
             silent = turn.missed().collect();
+            let away = turn.idle_absentees().filter(|_| begun.elapsed() >= UNREADY_PATIENCE);
+            let all = Concern::AllBut(away.chain(excused.iter().copied()).collect());
+            let concern = nodes.map_or(all, Concern::Only);
             let awaited = match turn.take_step(&concern).await {
                 Err(error) if error.is::<EditedMeanwhile>() => Some("an edit by hand to be read".into()),
                 awaited => awaited?,

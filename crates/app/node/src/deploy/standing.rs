@@ -6,6 +6,7 @@ use anyhow::Result;
 use sb_protocol::{Name, NodeId};
 
 use super::{Deployment, Parting};
+use crate::OwnerCharter;
 
 /// It is derived from the file, the estate and the last survey, and never stored. Sets of archives and the gateways count as groups.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -83,6 +84,23 @@ impl Deployment {
     /// The nodes that have not answered, and that are to go on.
     pub(super) fn missed(&self) -> impl Iterator<Item = NodeId> {
         self.silent.iter().copied().filter(|id| self.standing(id.group).stays())
+    }
+
+    /// The other parties' ledgers that are down, and have no change of their own under way.
+    pub(super) fn idle_absentees(&self) -> impl Iterator<Item = Name> {
+        let is_idle = |&(&ledger, charter): &(&Name, &OwnerCharter)| {
+            let mut changing = self.file.starting.iter().chain(self.estate.leaving.keys());
+            let done_keys = self.file.network.key_changes.of(ledger).iter().filter(|it| it.is_done());
+            self.standing(ledger) == Absent
+                && changing.all(|id| id.group != ledger)
+                && done_keys.count() == charter.later_keys.len()
+                && charter.parting.is_none()
+                && !self.estate.partings.contains_key(&ledger)
+                && !self.estate.overriding.contains_key(&ledger)
+                // After a restore, the archives have yet to be given its log.
+                && (self.file.archives.is_empty() || !self.keepers(ledger).is_empty())
+        };
+        self.file.owners.iter().filter(is_idle).map(|(&ledger, _)| ledger)
     }
 
     /// The name by which the operator can go on without `id`: its host's or, if it is another party's, its ledger's.

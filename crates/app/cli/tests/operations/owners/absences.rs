@@ -24,6 +24,8 @@ async fn keys_change_while_an_owner_is_away_and_its_ledger_serves_once_it_is_tol
         fleet.run_admin(&format!("change-key {group}")).await.unwrap();
         assert!(fleet.file().network.key_changes.of(group)[0].is_done());
     }
+    crate::operators::edit(&fleet, |file| file.round_ms = 0);
+    assert!(fleet.run_admin("finish").await.unwrap().contains("parking-0/0 does not answer"));
 
     (0..3).for_each(|host| owner.boot(host));
     fleet.run_admin("finish").await.unwrap();
