@@ -146,8 +146,9 @@ async fn a_broken_group_holds_up_neither_restarts_nor_the_replacing_of_a_host() 
     assert!(complaint(&fleet, &replacing).await.contains("payments-0 has no ready majority"));
     assert!(complaint(&fleet, "grow payments-0 --replicas 4").await.contains("no ready majority"));
 
-    // Its replica on the new machine comes only after an override, under a new number.
-    fleet.ship(1);
+    // Its replica on the new machine comes only after an override, under a new number. After a reboot, the two that are left cannot go on without one.
+    fleet.stop(1).await;
+    fleet.start(1, "");
     let survivor = fleet.node_on(0, PAYMENTS);
     let has_loaded = async || {
         let replicas = fleet.statuses().await.into_iter().filter_map(|status| status.role.replica);
