@@ -50,6 +50,6 @@ The steps within a row were not measured apart. The simulated line shares itself
 
 - **The timers are not deleted.** A question or its answer is lost whenever a connection is made again, and only a timer finds that. None can add a copy to a connection that carries the first. The gateway's timers for tails and a recovery's for pages do not ask `is_bringing`.
 - **What the kernel has taken cannot be withdrawn,** and that can be megabytes. `TCP_NOTSENT_LOWAT` would keep it in the node, but a busy core thread would then starve fast links. It was not tried. Nor can a caller withdraw a call from its relay.
-- **Seeds draw no rates.** With `--line-bytes-per-ms 2000`, 40 seeds of 40 passed. With 500, 5 of the first 20 failed, and were not traced. Four were late. Seed 3227916487, with 13 nodes behind the line, never came to rest,
+- **Seeds drew no rates,** which [has since changed](runs/the-weakened-checks.md#seeds). With `--line-bytes-per-ms 2000`, 40 seeds of 40 passed. With 500, 5 of the first 20 failed, and were not traced. Four were late. Seed 3227916487, with 13 nodes behind the line, never came to rest,
   and its audit then missed blocks that clients had seen. The audit runs on whatever part of the chains could be fetched, which probably explains that. What a seed needs of a line has not been measured.
 - **One bundle took 70 s, or got no answer,** in one run of a wrong MTU on full cores, in which the builder's lead moved too. Its record was not kept, and three more runs did not show it.

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict, namedtuple
 from itertools import accumulate
 
-from model import COUNTERS, first_state, run_part
+from model import COUNTERS, first_state, refunds_a_free_seat, run_part
 from wire import is_signed, ledgers_of, links_in
 
 CLOCK_SLACK_S = 0.05  # All run on one machine, but a group's time is a median of samples and may differ a little.
@@ -41,6 +41,8 @@ class Replay:
                     (part, links.get(section["group"], ())) for section in block["linked"] for part in section["committed"]]:
                 writes, failure = self.run(part["bundle"], len(known), header["slot"])
                 self.reverts += [f"{part['id']} on {ledger}: {failure}"] if failure else []
+                if refunds_a_free_seat(part["bundle"], ledger, lambda key: self.read(key, len(known))):
+                    self.reverts.append(f"{part['id']} on {ledger} has taken a free seat without its holder")
                 self.places[part["id"]].append(Place(header["height"], link))
                 earliest.append(max(history.first_sent(part["id"]), began - CLOCK_SLACK_S - history.ahead_s(ledger, began)))
                 known.append(history.known_applied.get(part["id"], math.inf))

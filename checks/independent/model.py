@@ -76,6 +76,14 @@ def run_steps(bundle, ledger, read, slot=math.inf):
     return writes, None
 
 
+def refunds_a_free_seat(bundle, ledger, read):
+    """Whether its part takes back a seat that was sold for nothing, and the holder has not signed. The ledger must veto that."""
+    signers = {step["from"] for step in bundle["steps"]}
+    refunds = [step for step in bundle["steps"] if step["action"] == "refund-ticket" and step["ledger"] == ledger and step["to"] not in signers]
+    seats = [("seat", step["asset"], step["seat"] + offset) for step in refunds if step["seat"] for offset in range(step["amount"])]
+    return any(seat and seat.paid == 0 for seat in map(read, seats))
+
+
 def may_create(read, account): return bool(read(("grant", account)) or read(("grant", ANYONE)))
 
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 from functools import partial
 
 from history import CLOCK_SLACK_S, History, Place, Send, parts_of
-from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, owner_of, refund_price, run_part, run_steps, shown
+from model import ANYONE, CAP, CREATING, ISSUING, SIZE, growth, may_create, owner_of, refund_price, refunds_a_free_seat, run_part, run_steps, shown
 from wire import (bundle_digest, bundle_id, certificate_digest, header_hash, ledgers_of, links_in, root,
                   root_by_proof)
 
@@ -237,11 +237,7 @@ def fails_so(history, bundle, report, start, end, slot):
 
 
 def takes_a_free_seat(history, bundle, ledger, start, end):
-    """Whether it refunds a seat that was sold for nothing, and its holder has not signed."""
-    signers = {step["from"] for step in bundle["steps"]}
-    refunds = [step for step in bundle["steps"] if step["action"] == "refund-ticket" and step["ledger"] == ledger and step["to"] not in signers]
-    seats = [("seat", step["asset"], step["seat"] + offset) for step in refunds if step["seat"] for offset in range(step["amount"])]
-    return any(history.replays[ledger].outcomes(lambda read: any(seat and seat.paid == 0 for seat in map(read, seats)), start, end))
+    return any(history.replays[ledger].outcomes(lambda read: refunds_a_free_seat(bundle, ledger, read), start, end))
 
 
 def honest_failure(history):

@@ -18,4 +18,7 @@ So the client's own repeats kept the state that refused them. This was read from
 | 1700001523 | Two archives came back damaged, and all three then had 47 ms of jitter and loss, just as the singles were sent. |
 | 1800000728 | One archive had just restarted, and another paused for 0.4 s. The leader's link then went bad, and an election followed. |
 | 1700001824 | A liar's complaint moved the lead to a replica that then lost 59% of what it was sent. |
-| 1700000896, 1700004226 | A bundle was late, beside wrong clocks. Not traced. |
+| 1700010065 | A single was late, with `--evm true --retention-s 1`. Not traced. |
+
+**The late bundles** are known issue 18. In 4013, 1810000119 and 1823500011, most gateways and most of the builder group's archives were ahead together, so it refused every bundle as rule 8 says. The simulator excused that only for singles.
+It now does for bundles too. 1700000896 and 1700004226 also had wrong clocks, and pass since, but were not traced themselves.

@@ -375,6 +375,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [One of a sender's heavy bundles was refused for 30 s](a-heavy-bundle-was-refused-for-30-s.md)
 - [A lapsed cart held up its seat](930-a-lapsed-cart-held-up-its-seat.md)
 - [An overload that proved itself](an-overload-that-proved-itself.md)
+- [Without rounds, a backlog keeps a thin line full](950-a-backlog-fills-a-thin-line-without-rounds.md)
 - [A full machine carries less since rounds overlap](934-a-full-machine-carries-less.md)
 - [After a restore, viem heard nothing until the chain was as long as before](1041-viem-was-deaf-after-a-restore.md)
 - [A restore brought a ledger back, and the index stopped for good](1043-a-leaver-came-back-and-the-index-stopped.md)

@@ -65,6 +65,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [A sixth review of the checks that changed](sixth-review-of-changed-checks.md)
 - [A seventh review of the checks that changed](seventh-review-of-changed-checks.md)
 - [A review of the checks that changed for overlapping rounds](review-of-checks-changed-for-overlapping-rounds.md)
+- [The weakened checks, and what became of them](the-weakened-checks.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
 - [An independent test of early singles](independent-test-of-early-singles.md)
 - [An independent test of sheets, the shorter records and the upgrade](independent-test-of-storage-and-the-upgrade.md)

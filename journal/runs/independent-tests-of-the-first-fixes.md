@@ -16,13 +16,13 @@ They also read each change to an existing test. No test of a loss, a split or a 
 
 | check | verdict | since |
 | --- | --- | --- |
-| `vetoed`, in the audit and the independent check | Both excuse the new vetoes of refunds, and neither demands them. | open |
-| The gateway's "no outcome overtakes it" | It no longer has an outcome whose archived mark covers the held answer. | open |
+| `vetoed`, in the audit and the independent check | Both excuse the new vetoes of refunds, and neither demands them. | Both demand them. |
+| The gateway's "no outcome overtakes it" | It no longer has an outcome whose archived mark covers the held answer. | A new test has one. |
 | The e2e tests of filters | They had lost a forgotten cursor, and a poll that is refused for room. | The first is back. |
 | Three of the gateway's tests of raw sends | They allowed any number of questions for used nonces. | One now counts them. |
 | The builder's "a later lender" | It missed the find above. | It has a new test beside it. |
-| A single from before a stricter rule | Its resend no longer crosses a switch of format. | open |
-| The simulator's `awaits_an_ill_ledger` | It still excuses waits that the fix of 832 may have ended. | open |
+| A single from before a stricter rule | Its resend no longer crosses a switch of format. | It does again. |
+| The simulator's `awaits_an_ill_ledger` | It still excuses waits that the fix of 832 may have ended. | Only while the leader says that bundles wait. |
 
 After those readings, `a_chain_outlasts_a_ledger_that_is_silent_for_one_slot_or_for_many` took the place of a test that demanded bug 816. It was changed by someone who had not written that fix.
-The test of pairs of commands now follows the advice of 883, and ships a newer network file with a new replica. That change has had no second reader.
+The test of pairs of commands now follows the advice of 883, and ships a newer network file with a new replica. [A second reader](the-weakened-checks.md#second-readings) found it as strict.

@@ -193,8 +193,8 @@ fn groups(world: &World, id: BundleId, probe: &Transaction) -> impl Iterator<Ite
     probe.signed.bundle.ledgers().into_iter().chain(world.network.home(&id))
 }
 
-/// Whether rule 17 holds the group up: most of its archives have restarted or are new, and its leader tells the operator that it
-/// must therefore hear a ledger which is indeed not healthy. Its bundles must land in time once that ledger is.
+/// Whether rule 17 holds the group up: most of its archives have restarted or are new, and its leader tells the operator that
+/// bundles must therefore wait for a ledger which is indeed not healthy. Its bundles must land in time once that ledger is.
 fn awaits_an_ill_ledger(world: &World, monitor: &Monitor, builder: Name) -> bool {
     let archives = world.archives().serving(builder).map_or_else(Vec::new, |set| world.members(set.name));
     let restarted = archives
@@ -204,7 +204,9 @@ fn awaits_an_ill_ledger(world: &World, monitor: &Monitor, builder: Name) -> bool
     let is_awaited = |ledger: Name| {
         let status = world.leader(builder).and_then(|id| world.node(id).role()?.status());
         let mut troubles = status.into_iter().flat_map(|it| it.troubles);
-        troubles.any(|it| it.contains("its archives have restarted") && it.contains(&ledger.to_string()))
+        troubles.any(|it| {
+            it.contains("its archives have restarted, so bundles wait") && it.contains(&ledger.to_string())
+        })
     };
     2 * restarted > archives.len()
         && world

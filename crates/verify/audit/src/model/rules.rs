@@ -3,7 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use sb_protocol::{
-    Address, Bundle, MAX_AMOUNT, Name, Payment, Reason, Step,
+    Address, Bundle, MAX_AMOUNT, Name, Network, Payment, Reason, Step,
+    action::kind,
     action::{
         ANYONE, BECOME_ISSUER, BUY_ITEM, BUY_TICKET, CLOSE_SALE, CREATE_EVENT, CREATE_ITEM,
         CREATE_NUMBERED_EVENT, DELIST, EARN, GIVE_TICKET, GRANT, ISSUE, LIST, MAX_ADJACENT_SEATS,
@@ -286,6 +287,22 @@ impl<S: Fn(&Key) -> Value> Run<S> {
         };
         self.pay(&Terms { seller: to, price: sum, ..Terms::clone(&event) }, 1, payment);
         self.put_on_sale(&event, step, to);
+    }
+
+    /// Whether `step` is a refund that its ledger must veto: its holder has not signed, and would lose a seat that it had
+    /// for nothing, or could be paid in another money.
+    pub(crate) fn lacks_consent(&self, network: &Network, bundle: &Bundle, step: &Step) -> bool {
+        if step.action != REFUND_TICKET || bundle.steps.iter().any(|it| it.from == step.to) {
+            return false;
+        }
+        let Value::Terms(event) = self.get(&Key::Event(step.asset)) else { return false };
+        let was_free = |seat| (self.state)(&Key::Note(step.asset, seat)) == Value::Note(Note::Paid(0).into());
+        let is_money = |family: &&Name| {
+            let mut ledgers = network.ledgers.iter().filter(|it| it.name.is_in_family(**family));
+            ledgers.any(|it| ![kind::TICKETING, kind::MARKETPLACE].contains(&it.kind))
+        };
+        let mut monies = event.accepts.iter().filter(is_money);
+        monies.next().is_some_and(|first| monies.any(|it| it != first)) || seats(step).any(was_free)
     }
 
     fn return_ticket(&mut self, step: &Step, payment: Option<Payment>) {

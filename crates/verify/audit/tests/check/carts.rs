@@ -73,3 +73,18 @@ fn a_ticket_is_refunded_at_its_recorded_price_or_redeemed_once() {
         breaks(&with(lie), Promise::NoReverts);
     }
 }
+
+#[test]
+fn a_free_seat_is_refunded_only_with_its_holders_signature() {
+    let with = |signature: Option<Step>| {
+        let mut story = Story::new();
+        story.applies(1, vec![Step { asset: OPERA, ..Step::new(TICKETS, RECORD_PRICES, Shop.address()) }]);
+        story.applies(2, vec![Step { to: Ann.address(), ..on_seat(SELL_TICKET, Shop) }]);
+        story.applies(3, checkout(Ann, SEAT + 1));
+        let refund = Step { to: Ann.address(), amount: 2, payment: 1, ..on_seat(REFUND_TICKET, Shop) };
+        story.applies(4, [pay(Shop, Ann, 30), refund].into_iter().chain(signature).collect());
+        story
+    };
+    assert_clean(&with(Some(pay(Ann, Bob, 1))));
+    breaks(&with(None), Promise::Validity);
+}

@@ -47,15 +47,22 @@ fn send_bundles(story: &mut Story, batch: usize, seconds: u64) {
 fn assert_lands_in_time(story: &mut Story, ledgers: &[Name]) {
     let (signed, began_ms) = (story.sign_payment(&Story::user(2), 60, ledgers), story.now_ms());
     let ids = story.send_all(&[signed]);
-    keep_busy(story, 1);
+    // Without rounds, a bundle first waits for its slot.
+    let seconds = if story.has_rounds() || ledgers.len() == 1 { 1 } else { 2 };
+    keep_busy(story, seconds);
     assert_eq!(story.tally(&ids), BTreeMap::from([("applied", 1)]), "it has not landed in time");
-    assert!(story.now_ms() < began_ms + 2000, "it has not landed in time");
+    assert!(story.now_ms() < began_ms + 1000 * (seconds + 1), "it has not landed in time");
 }
 
 /// Its line carries so many `times` what it needs between two checkpoints.
-fn assert_recovers_from_a_pause(seed: u64, times: u64) {
-    let mut story = Story::start(seed, Story::network(&THREE_LEDGERS), genesis(3, 1_000_000));
+fn assert_recovers_from_a_pause(seed: u64, times: u64, has_rounds: bool) {
+    let start = if has_rounds { Story::start } else { Story::start_without_rounds };
+    let mut story = start(seed, Story::network(&THREE_LEDGERS), genesis(3, 1_000_000));
     let ledger = story.members(FEES);
+    if !story.has_rounds() {
+        // Bundles then reach a ledger's log a slot late, so the first second would count as idle.
+        keep_busy(&mut story, 1);
+    }
     story.put_behind_line(&ledger, 1 << 20);
     keep_busy(&mut story, 2);
     let needed_bytes_per_ms = story.line_bytes().into_iter().max().unwrap() / 2000;
@@ -73,12 +80,20 @@ fn assert_recovers_from_a_pause(seed: u64, times: u64) {
 
 #[test]
 fn a_ledger_whose_line_has_five_times_its_need_recovers_from_a_pause() {
-    (0..2).for_each(|seed| assert_recovers_from_a_pause(seed, 5));
+    (0..2).for_each(|seed| assert_recovers_from_a_pause(seed, 5, true));
+    assert_recovers_from_a_pause(0, 5, false);
 }
 
 #[test]
 fn a_ledger_whose_line_has_twice_its_need_recovers_from_a_pause() {
-    (0..4).for_each(|seed| assert_recovers_from_a_pause(seed, 2));
+    (0..4).for_each(|seed| assert_recovers_from_a_pause(seed, 2, true));
+}
+
+/// Known issue 950.
+#[test]
+#[should_panic(expected = "it has not landed in time")]
+fn without_rounds_a_ledger_whose_line_has_twice_its_need_recovers_from_a_pause() {
+    assert_recovers_from_a_pause(0, 2, false);
 }
 
 /// Its replicas and its archive lack a minute of each log, and the archive two checkpoints of each group.
