@@ -9,6 +9,7 @@ use crate::{
     CallId, Seed,
     outcomes::HeightWait,
     overload::intake::Intake,
+    polls::Polls,
     reach::Reach,
     reads::{Lane, Reads},
     sends::Batch,
@@ -46,6 +47,7 @@ pub(crate) struct Group {
     /// By their [`Lane`].
     pub(crate) reads: [Reads; Lane::COUNT],
     pub(crate) watches: Watches,
+    pub(crate) polls: Polls,
     pub(crate) height_waits: BTreeMap<CallId, HeightWait>,
     pub(crate) height_shares: Space<IpAddr>,
 }
@@ -62,6 +64,7 @@ impl Group {
             resends: 0,
             reads: Default::default(),
             watches: Watches::new(seed),
+            polls: Polls::default(),
             height_waits: BTreeMap::new(),
             height_shares: Space::new(MAX_HEIGHT_WAITS, RESERVED_WAITS),
         }

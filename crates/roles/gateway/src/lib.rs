@@ -36,6 +36,7 @@ mod notes;
 mod outcomes;
 mod overload;
 mod plans;
+mod polls;
 mod postponed;
 mod queries;
 mod reach;

@@ -8,7 +8,7 @@ use sb_client::{
 };
 use sb_group::{Message, Request, Response};
 use sb_host::Host;
-use sb_protocol::{BundleId, Name, NodeId, Status};
+use sb_protocol::{BundleId, Name, Status};
 
 use crate::{
     CallId, FeedId, Gateway, Origin,
@@ -268,12 +268,9 @@ impl Gateway {
                 self.caller.call(host, name, request, Purpose::Watch(question));
             }
             let leader = self.caller.leader(host, name);
-            if let Some(ids) = group.watches.next_poll(now_ms, leader) {
+            if let Some((ids, replicas)) = group.polls.next(host, (network, name), leader, &group.watches) {
                 let poll = Message::Poll { ids, marks: self.caller.shown_marks(name).to_vec() };
-                let members = network.members(name).unwrap_or_default();
-                // A leader that is heard has the same question already, and is late because it is busy.
-                let replicas = members.iter().map(|&number| NodeId { group: name, number });
-                replicas.filter(|&it| Some(it) != leader).for_each(|it| poll.send(host, it));
+                replicas.into_iter().for_each(|it| poll.send(host, it));
             }
         }
     }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use sb_client::{ApiError, Notice};
-use sb_group::{FairQueue, Message, NoStatus, Request, Space, Turn};
-use sb_protocol::{BundleId, NodeId, Status};
+use sb_group::{FairQueue, NoStatus, Request, Space, Turn};
+use sb_protocol::{BundleId, Status};
 
 use crate::{
     CallId, FeedId, Map, Origin, Seed, overload::waste::Purchase, plans::error_of, slowness::LedgerSet,
@@ -27,8 +27,6 @@ const UNTOLD_COST: usize = Request::READ_WINDOW / 4;
 const QUESTION_COST: usize = 256;
 /// The pause after a leader could not answer.
 const ASK_AGAIN_AFTER_MS: u64 = 50;
-/// Between two polls of a group's replicas, and before the first, beyond what a round must take.
-const POLL_GAP_MS: u64 = 60;
 /// Subscribers hear that an id cannot be told once that has lasted so long, which an election does not.
 const WARN_AFTER_MS: u64 = 2_000;
 
@@ -101,10 +99,7 @@ pub(crate) struct Watches {
     round: u64,
     questions_open: usize,
     next_round_ms: u64,
-    next_poll_ms: u64,
-    /// The last replica that was heard to lead, and whether no poll has followed its election yet.
-    leader: Option<NodeId>,
-    is_leader_new: bool,
+    round_began_ms: u64,
     /// When a round that is still open counts as lost, though the leader may answer pings and other calls.
     round_lost_ms: u64,
     /// When to warn subscribers, if there may be cause.
@@ -124,9 +119,7 @@ impl Watches {
             round: 0,
             questions_open: 0,
             next_round_ms: 0,
-            next_poll_ms: 0,
-            leader: None,
-            is_leader_new: false,
+            round_began_ms: 0,
             round_lost_ms: 0,
             warn_at_ms: None,
         }
@@ -134,6 +127,10 @@ impl Watches {
 
     pub(crate) fn len(&self) -> usize {
         self.by_id.len()
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = BundleId> {
+        self.by_id.keys().copied()
     }
 
     pub(crate) fn has_room(&self, origin: Origin, more: usize) -> bool {
@@ -240,7 +237,7 @@ impl Watches {
             spent += QUESTION_COST + lot.iter().map(|id| Request::status_cost(id, time_ms)).sum::<usize>();
             lots.extend(Some(lot).filter(|lot| !lot.is_empty()));
         }
-        self.next_poll_ms = now_ms + round_ms + POLL_GAP_MS;
+        self.round_began_ms = now_ms;
         self.round_lost_ms = now_ms + round_ms + WARN_AFTER_MS;
         self.round += u64::from(!lots.is_empty());
         self.questions_open = lots.len();
@@ -250,19 +247,9 @@ impl Watches {
         lots.into_iter().map(|ids| Question { ids, round: self.round }).collect()
     }
 
-    /// Some of the watched ids, if the round is overdue and it is time to put them to every replica.
-    ///
-    /// A new `leader` answers a round only once it has confirmed its lead. What was final before its election need not
-    /// wait for that, so it is polled for at once.
-    pub(crate) fn next_poll(&mut self, now_ms: u64, leader: Option<NodeId>) -> Option<Vec<BundleId>> {
-        let has_changed = leader.is_some_and(|new| self.leader.replace(new).is_some_and(|old| old != new));
-        self.is_leader_new = (self.is_leader_new || has_changed) && !self.by_id.is_empty();
-        let is_due = self.is_leader_new || now_ms >= self.next_poll_ms;
-        if self.questions_open == 0 || self.by_id.is_empty() || !is_due {
-            return None;
-        }
-        (self.next_poll_ms, self.is_leader_new) = (now_ms + POLL_GAP_MS, false);
-        Some(self.by_id.keys().take(Message::MAX_POLLED_IDS).copied().collect())
+    /// When the round began, if the leader has yet to answer all of it.
+    pub(crate) fn asking_since_ms(&self) -> Option<u64> {
+        (self.questions_open > 0).then_some(self.round_began_ms)
     }
 
     /// Takes the answer to `question`, and returns the statuses that the watchers are to hear.

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use sb_client::{
     ApiError, Report,
     api::{GetTraffic, SendAndWait, Traffic, WaitForHeight, WaitForOutcome, WatchOutcomes},
@@ -179,6 +181,23 @@ fn followers_are_polled_at_once_after_a_change_of_leader() {
         !stage.all_asked(MONEY).is_empty()
     });
     assert!(is_asked && stage.polled.iter().any(|(_, ids)| *ids == [id]));
+}
+
+/// The leader is heard and answers no question, and no bundle has ended.
+#[test]
+fn polls_for_a_backlog_fill_no_line_and_reach_every_id() {
+    let mut stage = Stage::new();
+    stage.open_feed(5);
+    let ids = Vec::from_iter((0..6000).map(|salt| id_of(&payment(salt))));
+    for some in ids.chunks(1000) {
+        let call = stage.call(WatchOutcomes { subscription: 5, ids: some.to_vec() });
+        assert_eq!(stage.answer(&call), Some(Ok(())));
+    }
+    stage.pass(5000);
+    let of_follower = stage.polled.iter().filter(|(replica, _)| replica.number == 2);
+    let polled = Vec::from_iter(of_follower.flat_map(|(_, ids)| ids));
+    assert!(polled.len() < 25_000, "a follower was sent {} ids in 5 s", polled.len());
+    assert_eq!(BTreeSet::from_iter(polled), BTreeSet::from_iter(&ids));
 }
 
 #[test]
