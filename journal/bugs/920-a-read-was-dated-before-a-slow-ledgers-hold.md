@@ -16,10 +16,10 @@ The same idea on EVM ledgers left a fifth of the reads of a busy balance in doub
 
 A read is again answered only at a moment when no open part may change it, and [a pause of the rounds](../reading-busy-keys.md) brings that moment. The finder's script then showed it in 0 of 30 tries.
 
-**921 is not fixed.** Its script still had 30 of 145 reads in doubt, where one round at a time had none. Built-in ledgers now share that limit, which is known issue 890.
+That did not fix 921. Its script still had 30 of 145 reads in doubt, where one round at a time had none. [A tally](890-a-busy-key-was-slow-to-read.md) has since done so.
 
 ## Tests
 
 - `a_read_that_waits_for_a_bundle_is_dated_after_its_slowest_ledgers_hold`
 - `a_read_that_shows_a_part_shows_every_single_that_was_told_before_that_part_was_settled`
-- `a_key_that_every_round_credits_can_be_read` and `a_word_that_every_round_changes_can_be_read`, for the pause
+- `a_key_that_every_round_credits_can_be_read` and `a_word_that_every_round_changes_can_be_read`

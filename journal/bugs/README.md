@@ -365,6 +365,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A slow ledger held up all bundles, and landed none of its own](837-a-slow-ledger.md)
 - [A gateway that had missed a change of keys gave out the old ones](842-a-gateway-gave-out-old-keys.md)
 - [A read showed a bundle that a slower ledger still denied](920-a-read-was-dated-before-a-slow-ledgers-hold.md)
+- [A key that every round changed was slow to read, or in doubt](890-a-busy-key-was-slow-to-read.md)
 - [On an EVM ledger, a bundle failed for money that a saved one was about to bring](922-a-token-that-lacked-funds-did-not-wait.md)
 - [A bundle that changed a busy sale never got its turn](923-a-writer-starved-behind-readers.md)
 - [Healthy ledgers' receipts waited for a slow ledger that had stalled](924-receipts-waited-for-a-stalled-ledger.md)
