@@ -73,6 +73,7 @@ mod silent_ledgers;
 mod simulations;
 mod sites;
 mod size;
+mod slow_commits;
 mod slow_ledgers;
 mod snapshots;
 mod stalled_bundles;

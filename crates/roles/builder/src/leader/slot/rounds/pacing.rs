@@ -55,11 +55,10 @@ impl Rounds {
         let since_ms = cx.since_ms(slot);
         let at_ms = if self.begun == now { (beat + 1) * cx.round_ms() } else { since_ms };
         let relays = self.next.lanes.iter().map(|it| ledgers.relays_to(it.copy.ledger)).max().unwrap_or(0);
-        // An offer that comes after the seal is lost work. But if offers take most of a slot, its start is the best try,
-        // unless the round's entry would queue behind the last link's end.
+        // An offer that comes after the seal is lost work. But if offers take most of a slot, its start is the best try.
         let offer_ms = self.patience.until_offered_ms(cx, self.next.weight, relays);
         let slot_ms = cx.network.slot_ms;
-        let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4 && self.ending.is_none();
+        let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4;
         (takes_rounds && Mode::wanted(cx) == Mode::Beats && is_in_time).then_some(at_ms)
     }
 
