@@ -224,4 +224,4 @@ These are the waits of [`slow_ledgers`](../crates/verify/sim/examples/slow_ledge
    | eight | 240 / 516 | 0 |
    | reads gather three times as long | 345 / 821 | 33,995 |
 
-   One young round is format 11 again wherever no ledger is slow. Two were chosen so that machines which mostly wait can still overlap. That choice was reasoned, and later runs showed that [it costs a full machine far more](bugs/934-a-full-machine-carries-less.md) than this one did.
+   One young round is format 11 again wherever no ledger is slow. Two were chosen so that machines which mostly wait can still overlap. [Later runs](bugs/934-a-full-machine-carries-less.md) showed no gain from one, and a cost beside a slow ledger.

@@ -1,12 +1,31 @@
 # 934 and 935. A full machine carries less since rounds overlap
 
-**Found by** [the last measurements](../runs/what-overlapping-rounds-gain.md), which have the figures. `capacity` at 119,000 tx/s was worse than 0.4.0 in three pairs of three, and refused singles where 0.4.0 refused none.
+**Found by** [measurements](../runs/what-overlapping-rounds-gain.md) of `capacity` at 119,000 tx/s. It was worse than 0.4.0 in three pairs of three, and refused singles where 0.4.0 refused none.
 
-**Cause.** Not traced. There are about twice as many rounds, and each step is slower. It is not known which limit refuses the singles.
+## Tracing it
 
-**A wrong guess.** The bound of two young rounds was chosen on one run of 10 s, in which it cost an eighth. That run misled.
+These are `0b9aeb0f` and 0.4.0 in turn, on virtual EPYCs of 32 cores, at that rate. Each cell has its runs in order, and waits are in ms.
 
-**Open.** One young round was level with 0.4.0 in three runs of four. But it gave the bundles beside a slow ledger 101 ms, and it was not tried on twelve machines, where overlapping is what keeps a robbed host from stopping the rounds.
-The next thing to try is one young round while the machines are short of processors, and two otherwise. The measurement came too late for a change of the nodes to be tested.
+| files | build | bundles' p99 | singles refused | µs for a transaction |
+| --- | --- | --- | --- | --- |
+| on disk, 20 s | 0.4.0 | 1,219, 765, 498 | 40,210, 0, 0 | 223, 208, 211 |
+| | two young rounds, and nothing refused unread | 993, 828, 936 | 81,952, 17,142, 132 | 218, 218, 213 |
+| | one young round | 1,156, 722, 1,200 | 45,631, 0, 15,870 | 215, 213, 214 |
+| | one, not counting those that were left behind | 1,110, 858, 1,665 | 33,724, 0, 14,194 | 215, 213, 214 |
+| in memory, 14 s, 15 million accounts | 0.4.0 | 248, 179, 139 | 0, 11, 0 | 230, 221, 218 |
+| | as it is | 223, 157, 146 | 38, 0, 0 | 226, 222, 221 |
+| | one young round | 239, 144, 149 | 0, 0, 0 | 225, 219, 222 |
+| on disk again, on another machine | 0.4.0 | 1,988, 1,268, 829, 849 | 28,250, 402, 12,849, 0 | 221, 208, 212, 207 |
+| | as it is | 2,137, 1,131, 731, 350 | 312,003, 127,716, 0, 26 | 235, 223, 215, 210 |
+
+- **With files in memory the builds are level,** and a profile of all cores differs by under 1% in any function.
+- **On disk both are at the machine's edge.** They write 330 MB a second, and the disk is busy for 80 to 100% of the time. In the last two rows, every run whose host withheld about one core or more refused singles, with either build.
+- **The new build refuses more then,** and takes 1 to 7% more processor time. Once rounds outlast a beat, it makes about twice as many. Every refusal was by the rule for delay, most of them in the gateways' queues: singles' checks have the lowest priority, and waited for a core five times as long as they ran.
+- Reads of busy keys also paused rounds 17 to 83 times in a run, which 0.4.0 never did. [Tallies](../reading-busy-keys.md) have since taken the place of most pauses.
+
+## Wrong guesses
+
+- **That one young round would cure it.** It gained nothing in nine runs, and took the bundles beside a ledger with fsyncs of 250 ms from a p99 of 81 to between 98 and 105, in six. So the bound stays at two.
+- **That refusing sends unread had caused the refusals.** They came without it too.
 
 **935.** In the same runs, the bundles of a ledger that is 150 ms away took up to 4.2 s, against a bound of 2.2 s in `scenarios/far-ledger.toml`. With 0.4.0 they took 18 s. That was not traced either.

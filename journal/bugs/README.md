@@ -378,6 +378,8 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [An overload that proved itself](an-overload-that-proved-itself.md)
 - [Without rounds, a backlog keeps a thin line full](950-a-backlog-fills-a-thin-line-without-rounds.md)
 - [A full machine carries less since rounds overlap](934-a-full-machine-carries-less.md)
+- [A far builder group passed its oldest bundles over](1020-a-far-builder-passed-bundles-over.md)
+- [No round fits in a slot](885-no-round-fits-in-a-slot.md)
 - [After a restore, viem heard nothing until the chain was as long as before](1041-viem-was-deaf-after-a-restore.md)
 - [A restore brought a ledger back, and the index stopped for good](1043-a-leaver-came-back-and-the-index-stopped.md)
 - [Opening balances with other line ends were refused](1044-balances-with-other-line-ends.md)

@@ -106,7 +106,7 @@ Near the capacity, the first design began twice as many rounds, and each step go
 
 **That one run of the chosen rule misled**, as the three final ones show. So the new build ran again with `MAX_YOUNG_ROUNDS` set to 1, for 20 s with all accounts.
 One run had 188 / 368 / 557 and refused nothing. The other had 715 / 2,384 / 2,842 and refused 61,037, while the host kept the machine waiting. At fsync + 250 the others' p99 was 101.
-One young round was thus level with 0.4.0 in three runs of four. It is the first thing to try, and was not tried in `cloud`.
+One young round was thus level with 0.4.0 in three runs of four. [More runs did not bear that out](../bugs/934-a-full-machine-carries-less.md).
 
 ## Where the time goes
 
