@@ -6,5 +6,6 @@
 One began just after that, took the whole backlog, and was too late. It was still open when the next slot began, whose round so had only new bundles, and whose end was in the way of the slot after it.
 
 **Fix.** A round does not wait for that end. Its entry is logged only once its reads are answered, and the end is through by then.
+It still waits where blocks stay open beyond their slots: without that, `a_bundle_lands_in_slots_of_100_ms_on_slow_disks` failed.
 
 **Test.** `a_builder_group_that_is_far_away_passes_no_bundle_over`. Before, 120 of its 200 bundles were passed over at 150 ms, and none at 140 or 160.

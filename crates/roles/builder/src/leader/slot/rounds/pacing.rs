@@ -58,7 +58,9 @@ impl Rounds {
         // An offer that comes after the seal is lost work. But if offers take most of a slot, its start is the best try.
         let offer_ms = self.patience.until_offered_ms(cx, self.next.weight, relays);
         let slot_ms = cx.network.slot_ms;
-        let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4;
+        // Where blocks stay open beyond their slots, the last link has made this slot's cuts late if it is still ending.
+        let are_cuts_late = self.ending.is_some() && cx.network.timing().overtime_ms > slot_ms;
+        let is_in_time = at_ms + offer_ms < slot_ms || at_ms < slot_ms / 4 && !are_cuts_late;
         (takes_rounds && Mode::wanted(cx) == Mode::Beats && is_in_time).then_some(at_ms)
     }
 
