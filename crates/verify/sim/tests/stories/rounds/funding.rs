@@ -1,8 +1,9 @@
 //! A bundle waits for what is saved and may fund it.
 
+use sb_client::api::SendBundle;
 use sb_protocol::{
     BundleId, Failure, Reason, Status, Step,
-    action::{REFUND_TICKET, SELL_TICKET},
+    action::{REFUND_TICKET, SELL_TICKET, kind::PAYMENTS},
 };
 use sb_sim::Story;
 
@@ -170,4 +171,40 @@ fn a_refund_waits_only_for_a_sale_to_the_holder() {
     paused.iter().for_each(|&id| scene.story.freeze(id, false));
     [sale, good].into_iter().for_each(|id| _ = scene.applied_within(id, 5000));
     scene.audit();
+}
+
+/// Known issue 1003. Wallets keep paying each other more than some of them have, on two of three ledgers.
+#[test]
+#[should_panic(expected = "some have expired")]
+fn thin_wallets_hear_their_outcomes_beside_a_slow_ledger() {
+    const WALLETS: u64 = 20;
+    let network = Story::network(&[0, 1, 2].map(|it| (PAYMENTS, it)));
+    let ledgers = Vec::from_iter(network.ledgers.iter().map(|it| it.name));
+    let mut story = Story::start(0, network, Story::genesis(WALLETS, 300));
+    story.members(FEES).into_iter().for_each(|id| story.slow_disk(id, 300));
+    let mut seed = 0u64;
+    let mut below = |bound: u64| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (seed >> 33) % bound
+    };
+    let swaps = (0..1000).map(|count| {
+        let payer = Story::user(below(WALLETS));
+        let pay = |at: usize| {
+            Step::transfer(
+                ledgers[at % 3],
+                payer.address(),
+                Story::user(below(WALLETS)).address(),
+                1 + below(200),
+            )
+        };
+        let swap = story.sign(&payer, 8, [count, count + 1].map(pay).into());
+        let id = swap.bundle.id(story.newest_network()).unwrap();
+        story.begin(0, SendBundle { bundle: swap.into() });
+        story.wait_ms(10);
+        id
+    });
+    let ids = Vec::from_iter(swaps);
+    story.wait_ms(10_000);
+    let tally = story.tally(&ids);
+    assert!(!tally.contains_key("expired"), "some have expired: {tally:?}");
 }
