@@ -65,18 +65,23 @@ fn a_ledger_that_answers_no_read_holds_up_only_the_rivals_of_its_bundles_and_for
 /// The keeper can answer the repeat's read before it holds the order, and the money's ledger after.
 #[test]
 fn a_repeat_beside_a_slow_keeper_does_not_fail_for_the_money_that_its_order_takes() {
-    tell_each((0..300).step_by(20), |gap_ms| {
-        let (mut scene, buyer) = (Scene::new(0), Story::user(1).address());
-        scene.story.members(FEES).into_iter().for_each(|id| scene.story.slow_disk(id, 100));
-        let reference =
-            Step { data: format!("@{FEES}/A-17").into_bytes().into(), ..Step::new(FEES, REFERENCE, buyer) };
-        let steps = vec![reference, Step::transfer(CASH, buyer, SHOP, BALANCE)];
-        let order = scene.post(1, steps.clone());
-        scene.story.wait_ms(gap_ms);
-        let repeat = scene.post(1, steps);
-        let outcomes = [order, repeat].map(|id| scene.outcome_within(id, 3000));
-        let is_repeat =
-            |it: &Status| matches!(it, Status::Failed(Failure { reason: Reason::ReferenceUsed, .. }));
-        assert!(outcomes.iter().any(is_repeat), "{outcomes:?}");
-    });
+    tell_each(
+        (80..150).step_by(7).flat_map(|disk_ms| [(disk_ms, 50), (disk_ms, 100)]),
+        |(disk_ms, gap_ms)| {
+            let (mut scene, buyer) = (Scene::new(0), Story::user(1).address());
+            scene.story.members(FEES).into_iter().for_each(|id| scene.story.slow_disk(id, disk_ms));
+            let reference = Step {
+                data: format!("@{FEES}/A-17").into_bytes().into(),
+                ..Step::new(FEES, REFERENCE, buyer)
+            };
+            let steps = vec![reference, Step::transfer(CASH, buyer, SHOP, BALANCE)];
+            let order = scene.post(1, steps.clone());
+            scene.story.wait_ms(gap_ms);
+            let repeat = scene.post(1, steps);
+            let outcomes = [order, repeat].map(|id| scene.outcome_within(id, 3000));
+            let is_repeat =
+                |it: &Status| matches!(it, Status::Failed(Failure { reason: Reason::ReferenceUsed, .. }));
+            assert!(outcomes.iter().any(is_repeat), "{outcomes:?}");
+        },
+    );
 }
