@@ -67,9 +67,8 @@ impl Staged {
         self.bundles.get(id).map(|it| &it.bundle)
     }
 
-    /// Each with the time at which it was last staged.
-    pub(super) fn all(&self) -> impl Iterator<Item = (&CheckedBundle, u64)> {
-        self.bundles.values().map(|it| (&*it.bundle, it.since_ms))
+    pub(super) fn all(&self) -> impl Iterator<Item = &CheckedBundle> {
+        self.bundles.values().map(|it| &*it.bundle)
     }
 
     /// Whether the bundle will be kept for as long as a builder counts on one that it stages at `time_ms`.

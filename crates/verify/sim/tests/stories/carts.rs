@@ -3,7 +3,10 @@
 use std::iter;
 
 use sb_client::ApiError;
-use sb_protocol::{Name, Refusal, SignedBundle, Status, Step, action::RESERVE_SEATS};
+use sb_protocol::{
+    Name, Refusal, SignedBundle, Status, Step,
+    action::{RELEASE_SEATS, RESERVE_SEATS},
+};
 use sb_sim::Story;
 
 use crate::{CASH, FEES, GIG, THREE_LEDGERS, TICKETS, genesis};
@@ -15,6 +18,8 @@ enum Rival {
     BuyerElsewhere,
     /// The organizer reserves it for someone else, by a single.
     NextCart,
+    /// The same, after the builder group has changed its leader.
+    CartAfterElection,
     /// The same, half a minute later.
     MuchLaterCart,
 }
@@ -46,10 +51,15 @@ fn race_for_a_lapsed_cart(round_ms: u64, price: u64, rival: Rival) -> [bool; 2] 
     story.wait_ms(2000);
     let in_time = buy(&mut story, 1, CASH, price);
     story.wait_ms(if matches!(rival, Rival::MuchLaterCart) { 39_000 } else { 9000 });
+    if matches!(rival, Rival::CartAfterElection) {
+        let leader = story.leader(crate::BUILDER);
+        story.kill(leader);
+        story.wait_ms(3000);
+    }
     let next_cart = story.sign(&organizer, 60, vec![Step { to: Story::user(2).address(), ..step }]);
     let late = match rival {
         Rival::Buyer | Rival::BuyerElsewhere => Ok(buy(&mut story, 2, FEES, 1)),
-        Rival::NextCart | Rival::MuchLaterCart => story.send(&next_cart),
+        Rival::NextCart | Rival::CartAfterElection | Rival::MuchLaterCart => story.send(&next_cart),
     };
     story.wait_ms(3000);
     story.members(CASH).into_iter().for_each(|id| story.freeze(id, false));
@@ -158,6 +168,12 @@ fn a_purchase_keeps_its_carts_seat_from_the_next_cart_through_a_long_outage() {
     assert!(race_for_a_lapsed_cart(40, 1, Rival::MuchLaterCart)[0], "the seat is in another cart");
 }
 
+/// The new leader stages the purchase again, after the cart's end.
+#[test]
+fn a_purchase_keeps_its_carts_seat_from_the_next_cart_through_a_change_of_the_builders_leader() {
+    assert_eq!(race_for_a_lapsed_cart(40, 1, Rival::CartAfterElection), [true, false]);
+}
+
 #[test]
 fn the_next_cart_gets_the_seat_once_the_purchase_of_the_last_ones_buyer_has_failed() {
     assert_eq!(race_for_a_lapsed_cart(40, 2, Rival::NextCart), [false, true]);
@@ -169,7 +185,7 @@ fn a_purchase_that_was_saved_before_its_carts_end_keeps_the_seat_from_another_bu
 }
 
 #[test]
-fn a_purchase_from_after_its_carts_end_keeps_no_single_from_the_seat() {
+fn the_organizer_can_release_a_lapsed_cart_whose_purchase_waits() {
     let mut story = after_a_lapsed_cart(3000);
     story.members(CASH).into_iter().for_each(|id| story.freeze(id, true));
     let late = first_seat(&mut story, PENNILESS, CASH, None);
@@ -177,6 +193,10 @@ fn a_purchase_from_after_its_carts_end_keeps_no_single_from_the_seat() {
     story.wait_ms(500);
     let step = Step::new(TICKETS, RESERVE_SEATS, Story::user(0).address());
     let step = Step { to: Story::user(2).address(), asset: GIG, seat: 1, amount: 1, ..step };
+    let release = Step { action: RELEASE_SEATS, to: Story::user(PENNILESS).address(), ..step.clone() };
+    let release = story.sign(&Story::user(0), 60, vec![release]);
+    story.send(&release).unwrap();
+    story.wait_ms(2000);
     let cart = story.sign(&Story::user(0), 60, vec![step]);
     let cart = story.send(&cart).unwrap();
     story.wait_ms(2000);

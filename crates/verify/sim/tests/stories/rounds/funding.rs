@@ -187,7 +187,7 @@ fn thin_wallets_hear_their_outcomes_beside_a_slow_ledger() {
         seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         (seed >> 33) % bound
     };
-    let swaps = (0..1000).map(|count| {
+    let swaps = (0..3000).map(|count| {
         let payer = Story::user(below(WALLETS));
         let pay = |at: usize| {
             Step::transfer(
@@ -197,14 +197,14 @@ fn thin_wallets_hear_their_outcomes_beside_a_slow_ledger() {
                 1 + below(200),
             )
         };
-        let swap = story.sign(&payer, 8, [count, count + 1].map(pay).into());
+        let swap = story.sign(&payer, 5, [count, count + 1].map(pay).into());
         let id = swap.bundle.id(story.newest_network()).unwrap();
         story.begin(0, SendBundle { bundle: swap.into() });
-        story.wait_ms(10);
+        story.wait_ms(4);
         id
     });
     let ids = Vec::from_iter(swaps);
-    story.wait_ms(10_000);
+    story.wait_ms(7000);
     let tally = story.tally(&ids);
     assert!(!tally.contains_key("expired"), "some have expired: {tally:?}");
 }

@@ -85,3 +85,20 @@ fn a_repeat_beside_a_slow_keeper_does_not_fail_for_the_money_that_its_order_take
         },
     );
 }
+
+/// Known issue 925. The earlier purchase is on its way to the far ledger, and so in no round.
+#[test]
+#[should_panic(expected = "the later buyer has the seat")]
+fn the_earlier_buyer_gets_the_last_seat_though_its_ledger_is_far_away() {
+    let mut scene = Scene::new(0);
+    scene.put_on_sale(1);
+    scene.story.delay_by(|from, to| if (from.group == CASH) != (to.group == CASH) { 100 } else { 1 });
+    scene.story.wait_ms(3000);
+    scene.buy_with(1, CASH);
+    scene.story.wait_ms(20);
+    let later = scene.buy_with(2, FEES);
+    assert!(
+        !matches!(scene.outcome_within(later, 2000), Status::Applied { .. }),
+        "the later buyer has the seat"
+    );
+}
