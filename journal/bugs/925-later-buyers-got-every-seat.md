@@ -16,6 +16,7 @@ A bundle keeps its place in the slot in which it was saved and in the next, and 
 - Setting reads aside too, so that a change of an event waits for earlier buyers. Beside a far ledger the organizer then waited for 2.0 s, against 1.2.
 - Waiting longer at each slot's start, which costs all bundles beside a slow ledger.
 
-**What is left.** A bundle keeps no place before all its ledgers have it, so a far ledger's buyers are behind by that round trip, as in 0.4.0.
+**What is left.** A bundle keeps no place before all its ledgers have it, so a far ledger's buyers are behind by that round trip, as in 0.4.0. An independent test of the fix saw no seat lost at 50 ms, and half of them at 100 ms (1062).
+Such a bundle would have to be read on its other ledgers before it is staged. `…_is_far_away` is expected to fail.
 
 **Tests.** The stories in `rounds/places.rs`.

@@ -374,6 +374,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A refund waited for the wrong sale](861-a-refund-waited-for-the-wrong-sale.md)
 - [A repeat failed for the money that its order had taken](1001-a-repeat-failed-for-its-own-money.md)
 - [One of a sender's heavy bundles was refused for 30 s](a-heavy-bundle-was-refused-for-30-s.md)
+- [Beside a slow ledger, thin wallets wait for each other](1003-thin-wallets-wait-for-each-other.md)
 - [A lapsed cart held up its seat](930-a-lapsed-cart-held-up-its-seat.md)
 - [An overload that proved itself](an-overload-that-proved-itself.md)
 - [Without rounds, a backlog keeps a thin line full](950-a-backlog-fills-a-thin-line-without-rounds.md)
