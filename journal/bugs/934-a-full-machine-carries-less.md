@@ -28,4 +28,14 @@ These are `0b9aeb0f` and 0.4.0 in turn, on virtual EPYCs of 32 cores, at that ra
 - **That one young round would cure it.** It gained nothing in nine runs, and took the bundles beside a ledger with fsyncs of 250 ms from a p99 of 81 to between 98 and 105, in six. So the bound stays at two.
 - **That refusing sends unread had caused the refusals.** They came without it too.
 
-**935.** In the same runs, the bundles of a ledger that is 150 ms away took up to 4.2 s, against a bound of 2.2 s in `scenarios/far-ledger.toml`. With 0.4.0 they took 18 s. That was not traced either.
+**935.** In the same runs, the bundles of a ledger that is 150 ms away took up to 4.2 s, against a bound of 2.2 s in `scenarios/far-ledger.toml`. With 0.4.0 they took 18 s.
+It was traced in the simulator, with the same delay and 100 such bundles a second for 20 s. There were three causes.
+
+| cause | change | 90% / longest, ms, in three to five seeds |
+| --- | --- | --- |
+| | none | 1,710 to 2,225 / 3,440 to 4,460 |
+| Its first votes take 750 ms and miss the deadline, which has yet to learn that. | The deadline also counts its reads. | 1,550 to 1,590 / 2,710 to 4,230 |
+| Two offers that leave together overtake each other. The void bundle's next try then meets its own part on the far ledger. | Offers leave a millisecond apart. | 1,500 to 1,560 / 1,600 to 3,295 |
+| The ledger elects a new leader as the delay sets in. | None. Each run's longest wait over 2.2 s is now from that moment. | |
+
+Without the second change, `a_far_ledger_lands_all_its_bundles_and_delays_no_others` fails. The first has no test of its own.
