@@ -161,6 +161,7 @@ The rest are decisions. Each entry has the problem, the options with their numbe
 | [On that page, a newer block takes an older one's column](live-page-and-slots-that-go-back.md) | One block a year ahead had crashed the tab. |
 | [The command is the root package](packages-metrics-and-circles.md) | An installed package would have lost the overflow checks. |
 | [A short manual, with its fine print in the journal](the-manual.md) | The documents had 48,000 words. |
+| [One more attempt at six issues](attempts-beyond-the-fault-model.md) | A leaver's key is retired. The other five cost more than they gain, or gain nothing. |
 | [Keys change on a running network](keys-that-change.md) | A change takes about a second, and fails no bundle. |
 | [A ledger leaves](a-ledger-leaves.md) | Reasoned: it is closed first, and goes once its last link has ended. |
 | [Ledgers of other parties](ledgers-of-other-parties.md) | The operator had made and kept every ledger's key. |

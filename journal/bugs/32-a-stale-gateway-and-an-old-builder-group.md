@@ -19,4 +19,4 @@ An earlier attempt went by the pulses alone. It was dropped because any missed r
 ## What is left
 
 A gateway that has heard no ledger since the change still believes the old group. In one run every ledger is down, no group has been added, and the group tells the truth. In the other the gateway is cut off from
-the ledgers, a group has been added, and the old one lies. The gateway gets the same messages in both. It could be safe only by telling no bundle's outcome while it hears no ledger, which was not tried.
+the ledgers, a group has been added, and the old one lies. The gateway gets the same messages in both. It could be safe only by telling no bundle's outcome while it hears no ledger. [That was tried](../attempts-beyond-the-fault-model.md), and is not in the product.
