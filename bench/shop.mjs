@@ -14,7 +14,7 @@ const ledger = 'ticketing-0'
 /** Each event's holders, and the seats of each. */
 const EVENTS = { small: [96, 1], arena: [20_000, 1], largest: [3125, 64] }
 /** Heavy bundles get only a share of each slot, so more would be refused. */
-const AT_ONCE = 3
+const AT_ONCE = 8
 
 const network = await startNetwork(['--ledgers', 'payments=1,ticketing=1', '--replicas', '1'])
 const [client, indexer] = [await connect(network.gateways, { patienceMs: PATIENCE_MS }), connectIndexer(network.indexer)]

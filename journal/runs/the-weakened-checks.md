@@ -26,7 +26,7 @@ A review of the history up to 0.4.0 found 24 checks that had been loosened, narr
 | 19 | The refusal 1015 was accepted at any time. | partly | The simulator tells the audit when a closing began. Reads of a spent ledger are still dropped. |
 | 20 | No node runs in format 9. | left | Specimens replay it. |
 | 21 | `drive` allowed format 10's answers. | restored | It allows those of 11 and 12. |
-| 22 | `bench/shop.mjs` sends 3 heavy bundles at once, and not 100. | left | The refusal for 30 s behind it was not traced. |
+| 22 | `bench/shop.mjs` sent 3 heavy bundles at once, and not 100. | partly | [The refusal for 30 s](../bugs/a-heavy-bundle-was-refused-for-30-s.md) is fixed. It sends the 8 that showed that, and passed once. |
 | 23 | A shallow clone leaves the upgrade check out. | left | The run's last line says so. |
 | 24 | A step of the clocks between a cut and its end became a freeze. | replaced | A new test has the step. It restarts the replica, since a running one takes a step only after 20 s. |
 
@@ -44,7 +44,7 @@ A review of the history up to 0.4.0 found 24 checks that had been loosened, narr
 | The EVM fuzzer | It wanted all of the revert data. | It wants the first 256 bytes. It also sends failed steps again. |
 | `no_part_lands_late` | Parts had to run in the order of their blocks. | **Looser:** only a part that was final before the other was sent. |
 | `evm.py` | The answer 2001 to a repeat was a late single. | It counts as landed, if it has the hash and the receipt exists. |
-| `releases` | A receipt's seal had to outlast a restore that kept its outcome. | One that was sealed in the time given up need only be genuine. The trial was not run again. |
+| `releases` | A receipt's seal had to outlast a restore that kept its outcome. | One that was sealed in the time given up need only be genuine. One record had 17 such alarms, and now has none. |
 
 The first two were found in five seeds of 0.4.0, and proved there. Newer code redraws those seeds.
 
@@ -52,7 +52,7 @@ The first two were found in five seeds of 0.4.0, and proved there. Newer code re
 
 2,075 fresh seeds, in all modes of `scripts/sweep`, had five failures. All were false alarms of the table above, and all five pass on the same nodes once those are mended.
 
-One seed in ten now has a line of 20 or 100 Mbit/s, and one in 17 has slots of 1.5 to 3 s. 40 seeds passed with each of 20 Mbit/s, 1.5 s and 3 s.
+One seed in ten now has a line of 20 or 100 Mbit/s, and one in 17 has slots of 1.5 to 3 s. 40 seeds passed with each of 20 Mbit/s, 1.5 s and 3 s. So did 270 more with the stricter checks, 120 of them with faults on the archives.
 
 Seed 3227916487 needs 430 and 455 bytes a ms on average, in the two directions, and passes on a wide line. So a line of 500 is an overload. With whole chains its audit finds nothing, and it only fails to come to rest. The four other seeds that were late on that line were not recorded.
 
@@ -63,4 +63,4 @@ Seed 3227916487 needs 430 and 455 bytes a ms on average, in the two directions, 
 | `history_that_no_replica_has_any_more_is_not_called_well` removes stream 12. | Right: that is the first of the headers, and 16 of the own sections. |
 | The simulator's seals | As strict. A gateway takes only files that the operator gave out. Replicas and archives still take any. |
 | The longer queue in `a_singles_refusal_does_not_wait_…` | As strict. Its last assertion fails unless the bundle is still queued. |
-| The test of pairs follows an owner's advice. | As strict. It has the same deadline, and must come to the same end. |
+| The test of pairs follows an owner's advice, and ships the newest file. | As strict. It has the same deadline, and must come to the same end. The file is shipped only to a host whose own lacks the new replica. |
