@@ -18,5 +18,9 @@ While any is kept, a call for a pruned receipt searches them all, on a reading t
 
 ## What is left
 
-The builder group must be able to ask before the others prune. If it is out for that long itself, the receipt is pruned before anyone could fetch it. An independent test showed that beside a slow ledger, with a pause of 9 s and a retention of 4 s, for 67 of 1,711 bundles. A ledger would have to keep each block until the group has said that all is well, which was not tried.
+The builder group must be able to ask before the others prune. If it is out for that long itself, the receipt is pruned before anyone could fetch it. An independent test showed that beside a slow ledger, with a pause of 9 s and a retention of 4 s, for 67 of 1,711 bundles.
+
+[A patch](33-ledgers-wait-for-the-builder.patch) has a ledger leave the time in which it hears no builder out of its retention. That test then lost 0 of 1,649 receipts, against 86 of 1,704 without it.
+It is left out. A builder group that is down would stop every ledger's pruning, and a full disk would then stop singles too, so it needs a bound such as a day. Nor does it help while the group runs but lacks its archives.
+
 `a_bundle_has_a_receipt_though_its_builder_group_is_out_for_the_retention_after_its_blocks_are_finalized` is expected to fail.
