@@ -16,20 +16,30 @@ Only the leader's choice changes, so it holds in format 11, and a new leader fin
 
 **Tests.** `a_purchase_that_was_saved_before_its_carts_end_keeps_the_seat_while_its_money_ledger_is_paused`, and `a_later_buyer_gets_the_seat_once_…`.
 
-## Singles, and other builder groups
+## Singles
 
 The organizer's single, such as the next reservation, does not pass the builder, and another builder group does not know the purchase.
 A first look concluded that each purchase would have to wait for a commit on the ticketing ledger. That was wrong: a purchase is staged there as it is saved, even while its money ledger is down.
 
-**Fix.** The ledger's leader looks among the staged bundles for a purchase by the cart's buyer (`leader/carts.rs`). It then refuses the single as overloaded, and vetoes another group's part for now.
+**Fix.** The ledger's leader looks among the staged bundles for a purchase by the cart's buyer from before the end (`leader/carts.rs`). It then refuses the single as overloaded.
 
 - A single that is saved must be final in 2 s, so it could only have failed, as `seat_taken` for a seat that reads as free. A refusal changes no format, and clients send again by themselves.
-- At first only a purchase that was staged before the end counted. An independent test showed that a new builder leader stages it anew (1060), as does the ticketing ledger's return (1061). Any now counts, so a late one can keep singles out too (931). `release-seats` ends that.
-- The purchases are listed only in a slot in which somebody wants another's ending cart, so a sale without carts pays nothing. With several builder groups, each numbered seat of a part is read once more.
+- The purchases are listed only in a slot in which somebody wants another's ending cart, so a sale without carts pays nothing.
 
-**Tests.** `…_keeps_the_seat_from_the_next_cart`, `…_from_another_builder_group`, `the_next_cart_gets_the_seat_once_…` and `…_through_a_change_of_the_builders_leader`. The first now sends a refused single again, and also demands that it fails.
+**Tests.** `…_keeps_the_seat_from_the_next_cart`, `the_next_cart_gets_the_seat_once_…` and `…_through_a_change_of_the_builders_leader`. The first now sends a refused single again, and also demands that it fails.
+
+### Wrong guesses
+
+Independent tests on real processes found each of these within the hour.
+
+| what was tried | what went wrong | now |
+| --- | --- | --- |
+| Going by the time of the last staging | A new builder leader stages a purchase anew, and it seemed late (1060). | The first staging counts. |
+| Counting any staged purchase, however late, and in format 11, where a seat does not show its cart's end | A former holder with no money kept the organizer out for good, with 100 purchases a second (1063). | Only one that is known to be in time counts (`a_purchase_from_after_its_carts_end_keeps_no_single_from_the_seat`). |
+| Vetoing another builder group's part for now | Two buyers who each bought both their carts' seats waited for each other until they expired (1064). | That is taken back. Two groups' bundles have no order. |
 
 ## What is left
 
+Another builder group's purchase still gets the seat. So does a single if the ticketing ledger was down over the cart's end, and so staged the purchase late (1061).
 A ledger drops a staged bundle after 30 s, and the builder renews only those that can land. That also bounds the organizer's wait if the news of a failed purchase is lost. `…_through_a_long_outage` is expected to fail.
-A purchase is staged up to a beat after it is acknowledged, or after the ticketing ledger's return, and a single that is saved in between passes it.
+A purchase is staged up to a beat after it is acknowledged, and a single that is saved in between passes it.

@@ -60,6 +60,11 @@ impl LapsedCart {
     /// Groups' times differ, so a purchase counts if it came this soon after the end.
     const GRACE_MS: u64 = 1000;
 
+    /// Whether it says when it ended. In format 11 it does not.
+    pub fn shows_end(&self) -> bool {
+        self.ended_s.is_some()
+    }
+
     /// Whether a purchase that came at `time_ms` may have been in time.
     pub fn admits(&self, time_ms: u64) -> bool {
         self.ended_s.is_none_or(|it| time_ms < u64::from(it) * 1000 + Self::GRACE_MS)

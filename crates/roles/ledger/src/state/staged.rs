@@ -17,6 +17,9 @@ struct Kept {
     #[serde(serialize_with = "CheckedBundle::serialize_intact")]
     bundle: Arc<CheckedBundle>,
     since_ms: u64,
+    /// When it was first staged, if it has been again since. Only a leader's choices rest on this, so it is not stored.
+    #[serde(skip)]
+    first_ms: Option<u64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -28,8 +31,9 @@ pub(super) struct Staged {
 impl Staged {
     pub(super) fn insert(&mut self, bundle: Arc<CheckedBundle>, since_ms: u64) {
         let weight = bundle.weight();
-        if self.bundles.insert(bundle.id, Kept { bundle, since_ms }).is_none() {
-            self.weight += weight;
+        match self.bundles.insert_full(bundle.id, Kept { bundle, since_ms, first_ms: None }) {
+            (at, Some(old)) => self.bundles[at].first_ms = old.first_ms.or(Some(old.since_ms)),
+            (_, None) => self.weight += weight,
         }
     }
 
@@ -67,8 +71,9 @@ impl Staged {
         self.bundles.get(id).map(|it| &it.bundle)
     }
 
-    pub(super) fn all(&self) -> impl Iterator<Item = &CheckedBundle> {
-        self.bundles.values().map(|it| &*it.bundle)
+    /// Each with the time at which it was first staged.
+    pub(super) fn all(&self) -> impl Iterator<Item = (&CheckedBundle, u64)> {
+        self.bundles.values().map(|it| (&*it.bundle, it.first_ms.unwrap_or(it.since_ms)))
     }
 
     /// Whether the bundle will be kept for as long as a builder counts on one that it stages at `time_ms`.

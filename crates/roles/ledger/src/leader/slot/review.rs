@@ -5,7 +5,7 @@ use sb_protocol::{BundleId, LinkAt, Veto};
 
 use crate::{
     Batch,
-    leader::{Context, carts::Rival, staging::Staging},
+    leader::{Context, staging::Staging},
     state::goes_by_offers,
 };
 
@@ -44,7 +44,6 @@ pub(super) fn review(
     let (Offer { number, first, parts, chained, .. }, group) = (offer, link.group);
     let (ledger, goes_by_offers) = (cx.group, goes_by_offers(cx.network, link.slot));
     let (earliest_ms, network) = (cx.earliest_ms(), cx.network);
-    let block_ms = cx.start_ms(link.slot);
     let (chain, settings) = cx.core_and_settings();
     let (mut vetoes, mut order) = (Vec::new(), Vec::with_capacity(parts.len()));
     let earlier = chain.open_links().filter(|open| open.group == group && open.height < link.height);
@@ -53,9 +52,7 @@ pub(super) fn review(
         let bundle = staging.find(chain, group, id).filter(|_| !is_behind && !id.is_expired_at(earliest_ms));
         let veto = bundle.map_or(Some(Veto::NotNow), |bundle| {
             let veto = settings.policy.review(ledger, link.whole(), bundle);
-            let rival = Rival { bundle: &bundle.bundle, ledger, home: group, block_ms };
-            let must_wait = || network.builders.len() > 1 && rival.must_wait(chain, staging);
-            veto.or_else(|| must_wait().then_some(Veto::NotNow)).or_else(|| {
+            veto.or_else(|| {
                 review_refunds(network, ledger, &bundle.bundle, |key| chain.views_for_batch(&[key]).pop())
             })
         });
