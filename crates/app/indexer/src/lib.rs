@@ -105,7 +105,7 @@ impl Indexer {
             gate: log::Gate::default(),
             client: Client::new(&gateways).with_patience(PATIENCE),
             gateways,
-            opening: Opening::new(genesis, files.clone()),
+            opening: Opening::new(genesis, &network, files.clone()),
             reserve: Reserve::open(&directory.join("reserve.sqlite")).with_context(about)?,
             retention_s: network.retention_s.unwrap_or_default().into(),
             files,

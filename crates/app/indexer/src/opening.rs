@@ -56,14 +56,15 @@ pub(crate) struct LedgerOpening<'a> {
 }
 
 impl Opening {
-    pub(crate) fn new(genesis: Genesis, files: Arc<dyn NetworkFiles>) -> Self {
+    pub(crate) fn new(genesis: Genesis, network: &Network, files: Arc<dyn NetworkFiles>) -> Self {
         let mut users: HashSet<_> = genesis.users.iter().copied().collect();
         let mut sampled: Vec<_> = genesis.merchants.iter().copied().filter(|it| users.remove(it)).collect();
         sampled.extend(users.iter().next());
         let accounts =
             (sampled.len() + genesis.merchants.len()) as u64 + genesis.other_account_count().min(1);
         let sample = Genesis { users: sampled, accounts_per_ledger: accounts, ..genesis.clone() };
-        Self { genesis, users, sample, files, ledgers: Mutex::default(), departures: Mutex::default() }
+        let departures = network.departures.clone().into();
+        Self { genesis, users, sample, files, ledgers: Mutex::default(), departures }
     }
 
     /// That of a ledger of a built-in `kind`.
