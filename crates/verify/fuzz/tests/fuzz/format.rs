@@ -112,6 +112,11 @@ fn what_format_11_once_wrote_is_still_read() {
     assert_is_still_read(11);
 }
 
+#[test]
+fn what_format_12_once_wrote_is_still_read() {
+    assert_is_still_read(12);
+}
+
 /// It is the first field of the first record, whose header has 16 bytes.
 fn version_in_marker(disk: &dyn Disk) -> u16 {
     let mut version = [0];

@@ -1,4 +1,4 @@
-//! Networks of 0.2.0 (format 9), 0.3.0 (format 10) and 0.4.0 (format 11). Each has an EVM ledger, archives, a history store and an index.
+//! Networks of 0.2.0 (format 9), 0.3.0 (format 10), 0.4.0 (format 11) and 0.5.0 (format 12). Each has an EVM ledger, archives, a history store and an index.
 
 use std::fs::{self, File};
 use std::process::Command;
@@ -299,4 +299,44 @@ async fn a_log_that_spans_the_switch_from_10_to_11_and_to_rounds_replays_as_it_r
 #[tokio::test]
 async fn a_backup_that_spans_the_switch_from_10_to_11_is_restored() {
     is_restored_whole(11, "switched", 2).await;
+}
+
+#[tokio::test]
+async fn format_12_that_was_killed_with_a_link_open_opens_whole() {
+    opens_whole(12, "killed").await;
+}
+
+#[tokio::test]
+async fn format_12_that_was_killed_while_its_archives_hung_opens_whole() {
+    opens_whole(12, "unarchived").await;
+}
+
+#[tokio::test]
+async fn format_12_that_was_once_overridden_opens_whole() {
+    opens_whole(12, "overridden").await;
+}
+
+#[tokio::test]
+async fn format_12_with_changed_keys_and_a_ledger_that_has_left_opens_whole() {
+    opens_whole(12, "changed").await;
+}
+
+#[tokio::test]
+async fn format_12_is_recovered_from_its_archives_and_its_gateways_tails() {
+    is_recovered_whole(12, "unarchived").await;
+}
+
+#[tokio::test]
+async fn format_12_with_changed_keys_is_restored_from_its_backup() {
+    is_restored_whole(12, "changed", 1).await;
+}
+
+#[tokio::test]
+async fn a_log_that_spans_the_switch_from_11_to_12_replays_as_it_ran() {
+    opens_whole(12, "switched").await;
+}
+
+#[tokio::test]
+async fn a_backup_that_spans_the_switch_from_11_to_12_is_restored() {
+    is_restored_whole(12, "switched", 2).await;
 }
