@@ -38,3 +38,8 @@ The watch fails if the answer changes, or is ever in doubt. The remaining ledger
 If open parts keep getting in the part's way on two of its EVM ledgers, the simulation is in doubt, where it used to wait for a gap on each. That was reasoned, and not measured.
 
 **Tests.** `a_simulation_does_not_spend_money_twice_that_moves_between_two_evm_ledgers_and_back`, which was an expected failure, and `a_simulation_on_two_evm_ledgers_succeeds_while_every_round_pays_its_shop`.
+
+## What is left
+
+Until the switch to format 12 a ledger may run the last release, which cannot watch. So all are only asked twice.
+`before_the_switch_a_simulation_does_not_spend_money_twice_that_moves_there_and_back` is expected to fail.

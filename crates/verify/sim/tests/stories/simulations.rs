@@ -1,7 +1,7 @@
 //! A simulation reads each of its ledgers at a moment of its own.
 
 use sb_client::{ApiError, api::Simulate};
-use sb_protocol::{Name, NodeId, Status, Step, Wallet};
+use sb_protocol::{Genesis, Name, Network, NodeId, Status, Step, Wallet};
 use sb_sim::Story;
 
 use crate::{CASH, FEES, SHOP, THREE_LEDGERS, genesis};
@@ -22,8 +22,8 @@ fn delay_questions_to(story: &mut Story, ledger: Name) {
 
 /// Ann has 150 on one of two ledgers, and never on both. While a payment of that much on both is simulated, her money
 /// moves to the other ledger, and perhaps back.
-fn succeeds(moves_back: bool) -> bool {
-    let mut story = Story::start(0, Story::network(&THREE_LEDGERS), genesis(8, 100));
+fn succeeds(start: fn(u64, Network, Genesis) -> Story, moves_back: bool) -> bool {
+    let mut story = start(0, Story::network(&THREE_LEDGERS), genesis(8, 100));
     let (ann, bob) = (Story::user(1), Story::user(2));
     story.wait_ms(2000);
     story.wait_until_slot_age(100);
@@ -47,12 +47,19 @@ fn succeeds(moves_back: bool) -> bool {
 
 #[test]
 fn a_simulation_does_not_spend_money_twice_that_moves_between_its_ledgers() {
-    assert!(!succeeds(false));
+    assert!(!succeeds(Story::start, false));
 }
 
 #[test]
 fn a_simulation_does_not_spend_money_twice_that_moves_there_and_back() {
-    assert!(!succeeds(true), "it has succeeded on a state that never was");
+    assert!(!succeeds(Story::start, true), "it has succeeded on a state that never was");
+}
+
+/// Known issue 817. No ledger watches anything in format 11.
+#[test]
+#[should_panic(expected = "it has succeeded on a state that never was")]
+fn before_the_switch_a_simulation_does_not_spend_money_twice_that_moves_there_and_back() {
+    assert!(!succeeds(Story::start_unswitched, true), "it has succeeded on a state that never was");
 }
 
 #[test]
