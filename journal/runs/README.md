@@ -5,6 +5,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 ## Figures
 
 - [What overlapping rounds gain](what-overlapping-rounds-gain.md)
+- [What the later fixes of 0.5.0 cost](what-the-later-fixes-cost.md)
 - [What the first fixes of 0.5.0 cost](what-the-fixes-of-0.5.0-cost.md)
 - [`cloud` with 0.5.0](cloud-of-0.5.0.md)
 - [The final check of 0.4.0](final-check-of-0.4.0.md), [its `cloud` beside the build before](cloud-of-0.4.0.md), and [the figures in its manual](figures-in-the-manual-of-0.4.0.md)
