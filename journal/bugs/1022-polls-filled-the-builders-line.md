@@ -18,4 +18,4 @@ In one run of the same test the line carried 6.8 Mbit/s in and 16.9 out in the f
 
 **Elsewhere.** The gateway's other repeats were read for the same mistake. Questions for a tail have a pace, and those for a revision are a few bytes. Calls are sent again only if the leader lacks them and their link does not carry them.
 
-**Tests.** `polls_for_a_backlog_fill_no_line_and_reach_every_id`: without the fix a follower is sent 204,800 ids in 5 s. A story with a line of two or three times the builder's need did not show the bug, and was left out.
+**Tests.** `no_follower_is_polled_while_its_link_or_the_leaders_is_behind`, and `polls_for_a_backlog_fill_no_line_and_reach_every_id`: without the fix a follower is sent 204,800 ids in 5 s. A story with a line of two or three times the builder's need did not show the bug, and was left out.

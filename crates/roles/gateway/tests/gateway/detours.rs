@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sb_group::{CallEvent, Caller, Message, Pulse, Request, Route, Stamp};
 use sb_host::MemoryHost;
-use sb_protocol::{NodeId, wire};
+use sb_protocol::{Network, NodeId, wire};
 
 use crate::stage::{MONEY, network};
 
@@ -89,4 +89,31 @@ fn takes_a_detour(pings: usize) -> bool {
 #[test]
 fn a_pause_that_makes_every_way_late_sends_no_call_through_a_follower() {
     assert_eq!([1, 2].map(takes_a_detour), [false, true]);
+}
+
+/// Whether a far gateway asks for another leader, when pongs come through a follower with these `gaps_ms`, and none directly.
+fn complains_of_a_detour(gaps_ms: &[u64]) -> bool {
+    let (network, mut host) = (Arc::new(Network { delay_ms: 30, ..network(1) }), MemoryHost::new(0));
+    let mut caller = Caller::<()>::new(&mut host, network.clone(), NodeId::gateway(0));
+    for gap_ms in gaps_ms {
+        host.now_ms += gap_ms;
+        let (stamp, pulse) = (Stamp { generation: 0, session: 1, notices: 0, mark: None }, Pulse::default());
+        let pong = Message::Pong { term: 1, stamp, forgotten: vec![], can_serve: true, pulse, span_ms: 0 };
+        let relayed =
+            Message::Relayed { behind: vec![LEADER], ahead: Vec::new(), message: wire::encode(&pong).into() };
+        let (route, pong) =
+            Route::receive(&mut host, &network, NodeId::GATEWAYS, NodeId { number: 1, ..LEADER }, relayed)
+                .unwrap();
+        caller.receive(&mut host, route, pong);
+    }
+    host.sent.iter().any(|sent| {
+        let Ok(Message::Relayed { message, .. }) = wire::decode(&sent.bytes) else { return false };
+        matches!(wire::decode(&message), Ok(Message::Complaint { .. }))
+    })
+}
+
+#[test]
+fn a_pause_that_silences_every_way_moves_no_lead() {
+    assert!(!complains_of_a_detour(&[100, 100, 400, 1, 1]));
+    assert!(complains_of_a_detour(&[100, 100, 400, 100, 100, 100]), "the direct way alone is silent");
 }

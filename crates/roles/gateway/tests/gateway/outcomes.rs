@@ -5,8 +5,9 @@ use sb_client::{
     api::{GetTraffic, SendAndWait, Traffic, WaitForHeight, WaitForOutcome, WatchOutcomes},
 };
 use sb_gateway::FeedId;
-use sb_group::{Request, Response, Trouble};
-use sb_protocol::{BundleId, Departure, NodeId, Refusal, Status, WaitingFor};
+use sb_group::{Message, Request, Response, Trouble};
+use sb_host::{Bytes, Channel, Host, Job, Lane, MemoryHost, Point, Process};
+use sb_protocol::{BundleId, Departure, NodeId, Refusal, Status, WaitingFor, wire};
 
 use crate::stage::*;
 
@@ -198,6 +199,47 @@ fn polls_for_a_backlog_fill_no_line_and_reach_every_id() {
     let polled = Vec::from_iter(of_follower.flat_map(|(_, ids)| ids));
     assert!(polled.len() < 25_000, "a follower was sent {} ids in 5 s", polled.len());
     assert_eq!(BTreeSet::from_iter(polled), BTreeSet::from_iter(&ids));
+}
+
+/// A host whose link to one replica is behind.
+struct Behind<'a>(&'a mut MemoryHost<()>, NodeId);
+
+impl Host for Behind<'_> {
+    fn is_carrying(&mut self, to: NodeId, _: Channel, _: u64) -> bool {
+        to == self.1
+    }
+    fn uptime_ms(&self) -> u64 {
+        self.0.uptime_ms()
+    }
+    fn wall_ms(&self) -> u64 {
+        self.0.wall_ms()
+    }
+    fn random(&mut self) -> u64 {
+        self.0.random()
+    }
+    fn send(&mut self, to: NodeId, channel: Channel, message: Bytes) {
+        self.0.send(to, channel, message);
+    }
+    fn spawn(&mut self, lane: Lane, job: Job) {
+        self.0.spawn(lane, job);
+    }
+    fn reach(&mut self, _: Point) {}
+    fn observe(&mut self, _: &'static str, _: u64) {}
+}
+
+#[test]
+fn no_follower_is_polled_while_its_link_or_the_leaders_is_behind() {
+    let polled_while_behind = |number| {
+        let (mut stage, ..) = watching();
+        stage.lose_notice(MONEY);
+        stage.pass(250);
+        stage.host.now_ms += 100;
+        stage.gateway.advance(&mut Behind(&mut stage.host, NodeId { group: MONEY, number })).unwrap();
+        let sent = stage.host.sent.iter();
+        let polls = sent.filter(|it| matches!(wire::decode(&it.bytes), Ok(Message::Poll { .. })));
+        Vec::from_iter(polls.map(|it| it.to.number))
+    };
+    assert_eq!([0, 1, 2].map(polled_while_behind), [vec![], vec![2], vec![1]]);
 }
 
 #[test]
