@@ -22,4 +22,4 @@ The model check is `a_replica_that_knows_its_own_disk_needs_only_a_majority`, wh
 **Two crashes in a row.** An independent test of this fix killed the next process before it had written, or filled its disk for a moment. The memento was dropped, and the node waited as after a reboot, in 7 of 7 runs.
 The host dropped it because the process might have been of an older release, which writes and leaves none. A process of this release now marks the memento as its own before it opens any file, and the memento stays in force until it is replaced.
 That is safe, since a process replaces it before it tells of any write. A replica writes the entries that have no receipt again in its first batch, and acknowledges nothing before that. An archive leaves one before it takes its first message.
-A process that is killed in its first millisecond still loses it. The tests are `beside_a_dead_host_a_process_that_ends_before_it_has_written_needs_no_operator`, and a start that fails in the test on real processes. No random seed uses a memento.
+An independent test (1083) showed that a process which is killed within about 20 ms still loses it, and so does one whose config is missing for a moment. The tests are `beside_a_dead_host_a_process_that_ends_before_it_has_written_needs_no_operator`, and a start that fails in the test on real processes. No random seed uses a memento.

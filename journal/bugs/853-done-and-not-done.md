@@ -22,3 +22,5 @@
 | With one from before a change of a group's key, `restore` said that no archive has a log. | A log under an unknown key is told from none. | `a_restore_with_a_folder_from_before_a_change_of_a_key_names_that` |
 | `owner status` advised the operator's commands. | It names the owner's own, or says that only the operator can run that one. | `an_owner_is_advised_only_what_it_can_run` |
 | `add-builder-group` waited for an owner's ledger that was down (711). | It goes by the groups' standings, as other changes do. The ledger fetches the revision from its archives. | `a_builder_group_is_added_while_an_owner_is_away` |
+
+An independent test (1082) then had that owner run release 0.4.0, which fetches no revision, so none of its bundles landed. An absent owner is now excused only from format 12. No test of ours has that case.

@@ -6,7 +6,7 @@
 `replace-host` revoked the old gateway at once, and said "Done." as soon as the new one answered.
 
 **Fix.** While a ledger is unprotected, the command waits until the new gateway is ready and has heard every group that has a leader. If no other gateway has the tails, the old one is put off, as a silent one already was.
-A replacement at the same address is not refused: the old disk is gone by then, and the replacement may be what brings an archive back.
+At first a replacement at the same address was not refused, on the guess that the old disk is gone by then. An independent test (1081) lost five singles that way, so it is now refused while the old gateway answers. A silent one is still replaced, since that may be what brings an archive back.
 
 **Test.** `the_last_gateway_with_a_tail_is_revoked_only_once_its_successor_has_that`. No test has a tail of over 1 GiB.
 

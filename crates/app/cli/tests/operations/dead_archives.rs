@@ -274,6 +274,8 @@ async fn the_last_gateway_with_a_tail_is_revoked_only_once_its_successor_has_tha
     fleet.stop_all(ARCHIVE_HOSTS[1..].to_vec()).await;
     fleet.pay(false).await;
     let host = fleet.host_of(old);
+    let in_place = fleet.run(&format!("admin replace-host h{host} --patience-s 3")).await;
+    sb_testkit::assert_refused(in_place, "has the last copy of singles");
 
     let replace =
         format!("admin replace-host h{host} --address {} --patience-s 3", fleet.address(100 + host));

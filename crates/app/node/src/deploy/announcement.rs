@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
 use sb_group::LATEST_EXPIRY_GAUGE;
-use sb_protocol::{BuilderInfo, Name, NodeId};
+use sb_protocol::{BuilderInfo, Name, NodeId, format::Format};
 
 use super::standing::GroupStanding;
 use super::{Deployment, changes::NO_KEY_YET};
@@ -36,8 +36,11 @@ impl Deployment {
         self.check_name_is_free(name)?;
         ensure!(self.file.announcement.is_none(), "another builder group is being added: finish that first");
         // An absent owner's ledger takes no bundle anyway, and fetches the revision from its archives once it is back.
-        let is_needed =
-            |group| Some(group) != self.file.new_ledger() && self.standing(group) != GroupStanding::Absent;
+        // The last release does not, and it may still run that.
+        let may_be_away = |group| {
+            self.standing(group) == GroupStanding::Absent && self.file.format_number() > Format::OLDEST_RUN
+        };
+        let is_needed = |group| Some(group) != self.file.new_ledger() && !may_be_away(group);
         if let Some(id) = self.missed().find(|id| is_needed(id.group)) {
             bail!("every node must be up to learn of a new builder group, and {id} does not answer");
         }

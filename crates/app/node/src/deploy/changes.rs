@@ -54,6 +54,12 @@ impl Deployment {
         let (kept, replaced): (Vec<NodeId>, Vec<NodeId>) =
             replaced.iter().partition(|&&id| id.is_gateway() && is_kept(id));
         replaced.iter().try_for_each(|&old| self.check_spared(old))?;
+        if let Some(old) = replaced.iter().find(|&&id| self.has_last_tail(id) && !self.silent.contains(&id)) {
+            bail!(
+                "{old} has the last copy of singles that the archives lack: first start another gateway or the archives, or \
+                 give the new machine another --address"
+            );
+        }
         // At the old address, the new machine would be given a replica that stays, under the same number.
         let is_refused = address.is_none() || !replaced.iter().any(|&id| self.file.is_replica(id));
         if let Some(&old) = staying.first().filter(|_| is_refused) {
