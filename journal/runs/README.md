@@ -67,6 +67,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [A seventh review of the checks that changed](seventh-review-of-changed-checks.md)
 - [A review of the checks that changed for overlapping rounds](review-of-checks-changed-for-overlapping-rounds.md)
 - [The weakened checks, and what became of them](the-weakened-checks.md)
+- [A review of the checks that changed for the later fixes of 0.5.0](review-of-checks-changed-for-the-later-fixes.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
 - [An independent test of early singles](independent-test-of-early-singles.md)
 - [An independent test of sheets, the shorter records and the upgrade](independent-test-of-storage-and-the-upgrade.md)

@@ -1,4 +1,4 @@
-//! Lists a bundle where it ran, if singles ran ahead of its open part on an EVM ledger. No I/O.
+//! Lists a bundle where it ran, if singles of its accounts ran ahead of its open part on an EVM ledger. No I/O.
 //!
 //! A signed block has a part in the place that was kept for it, but an EVM ledger runs it when it is settled. So the blocks in
 //! between are stored in one cut, in which the bundle moves back. It never moves past anything else of one of its
@@ -7,25 +7,69 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
-use hashbrown::HashMap;
-use sb_protocol::{Address, Block, BundleId, Header, Name};
+use hashbrown::{HashMap, HashSet};
+use sb_protocol::{Address, Block, BundleId, CheckedBundle, Header, Name};
 
 use crate::order::Placed;
 use crate::pace::GRACE;
+use crate::standards::Transfer;
 
-/// The late parts of one block, each with the height of the last block whose singles ran ahead of it.
-pub(crate) type LateParts = Vec<(BundleId, u64)>;
+/// A part that ran after something else of one of its accounts.
+pub(crate) struct LatePart {
+    id: BundleId,
+    accounts: Vec<Address>,
+    /// The last height at which that may have been a single. An `eth_` block does not tell, but the signed one does.
+    last: u64,
+    /// The last at which it was, in the signed blocks so far.
+    passed_at: Option<u64>,
+}
+
+impl LatePart {
+    /// `ran_ahead` has the last height at which something else of an account ran.
+    pub(crate) fn new(
+        part: &CheckedBundle,
+        made: &[Transfer],
+        ran_ahead: &HashMap<Address, u64>,
+    ) -> Option<Self> {
+        let accounts = || accounts(part).chain(named_in(made));
+        let last = *accounts().filter_map(|it| ran_ahead.get(&it)).max()?;
+        Some(Self { id: part.id, accounts: accounts().collect(), last, passed_at: None })
+    }
+
+    /// Takes note of the accounts of the `singles` at a `height`. Returns whether it is still late.
+    fn narrow(&mut self, height: u64, singles: &HashSet<Address>) -> bool {
+        if height <= self.last && self.accounts.iter().any(|it| singles.contains(it)) {
+            self.passed_at = Some(height);
+        }
+        if height == self.last {
+            let Some(last) = self.passed_at else { return false };
+            self.last = last;
+        }
+        true
+    }
+}
 
 /// Those of the blocks that wait.
 #[derive(Default)]
 pub(crate) struct Late {
     /// By each block's slot, ledger and height.
-    blocks: BTreeMap<(u64, Name, u64), LateParts>,
+    blocks: BTreeMap<(u64, Name, u64), Vec<LatePart>>,
     holds_since: Option<Instant>,
 }
 
 impl Late {
-    pub(crate) fn note(&mut self, header: &Header, parts: LateParts) {
+    /// Takes note of a ledger's next `block`, with its `transfers` and its late `parts`.
+    pub(crate) fn note(&mut self, block: &Block, transfers: &[Transfer], parts: Vec<LatePart>) {
+        let header = &block.seal.header;
+        if self.blocks.keys().any(|&(_, ledger, _)| ledger == header.ledger) {
+            let ids = HashSet::<_>::from_iter(block.own.iter().map(|single| single.id));
+            let in_logs = named_in(transfers.iter().filter(|it| ids.contains(&it.bundle)));
+            let singles = block.own.iter().flat_map(|single| accounts(single)).chain(in_logs).collect();
+            self.blocks.retain(|&(_, ledger, _), parts| {
+                parts.retain_mut(|part| ledger != header.ledger || part.narrow(header.height, &singles));
+                !parts.is_empty()
+            });
+        }
         if !parts.is_empty() {
             self.blocks.insert((header.slot, header.ledger, header.height), parts);
         }
@@ -34,7 +78,7 @@ impl Late {
     /// Each block's slot, ledger and height, and the height of the last one that it is to be stored with.
     fn spans(&self) -> impl DoubleEndedIterator<Item = (u64, Name, u64, u64)> {
         self.blocks.iter().map(|(&(slot, ledger, height), parts)| {
-            (slot, ledger, height, parts.iter().map(|&(_, last)| last).max().unwrap_or(height))
+            (slot, ledger, height, parts.iter().map(|it| it.last).max().unwrap_or(height))
         })
     }
 
@@ -68,7 +112,7 @@ impl Late {
         let slots = HashMap::<_, _>::from_iter(headers().map(|it| ((it.ledger, it.height), it.slot)));
         let mut delays = HashMap::<BundleId, Delay>::new();
         for &Header { slot, ledger, height, .. } in headers() {
-            for (id, last) in self.blocks.remove(&(slot, ledger, height)).unwrap_or_default() {
+            for LatePart { id, last, .. } in self.blocks.remove(&(slot, ledger, height)).unwrap_or_default() {
                 let delay =
                     delays.entry(id).or_insert(Delay { ledgers: BTreeSet::new(), last_slot: u64::MAX });
                 delay.ledgers.insert(ledger);
@@ -111,7 +155,7 @@ struct List<'a> {
 impl<'a> List<'a> {
     fn set_aside(&mut self, placed: Placed<'a>, Delay { ledgers, last_slot }: Delay) {
         let count = self.released + self.aside.len() + 1;
-        for account in accounts(&placed) {
+        for account in accounts(placed.bundle) {
             self.counts.entry(account).or_default().insert(ledgers.clone(), count);
         }
         self.aside.push_back((placed, last_slot));
@@ -120,7 +164,7 @@ impl<'a> List<'a> {
     fn push(&mut self, placed: Placed<'a>) {
         let has_run_ahead =
             |ledgers: &BTreeSet<Name>| matches!(placed.bundle.ledgers(), [it] if ledgers.contains(it));
-        let shared = accounts(&placed).filter_map(|account| self.counts.get(&account)).flatten();
+        let shared = accounts(placed.bundle).filter_map(|account| self.counts.get(&account)).flatten();
         let due = shared.filter(|(ledgers, _)| !has_run_ahead(ledgers)).map(|(_, &count)| count).max();
         let slot = placed.places.last().map(|(header, _)| header.slot);
         while let Some((late, _)) =
@@ -133,7 +177,14 @@ impl<'a> List<'a> {
     }
 }
 
-fn accounts<'a>(placed: &Placed<'a>) -> impl Iterator<Item = Address> + use<'a> {
-    let steps = placed.bundle.bundle.steps.iter();
+/// The accounts whose histories list a bundle because of these `transfers`.
+pub(crate) fn named_in<'a>(
+    transfers: impl IntoIterator<Item = &'a Transfer>,
+) -> impl Iterator<Item = Address> {
+    transfers.into_iter().flat_map(|it| [it.from, it.to]).filter(|&account| account != Address::default())
+}
+
+fn accounts(bundle: &CheckedBundle) -> impl Iterator<Item = Address> {
+    let steps = bundle.bundle.steps.iter();
     steps.flat_map(|step| [step.from, step.to]).filter(|&account| account != Address::default())
 }

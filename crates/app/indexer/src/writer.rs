@@ -106,8 +106,8 @@ impl Writer<'_> {
                     Event::Block { block, effects, has_more } => {
                         let header = &block.seal.header;
                         self.pace.note(header.ledger, header.slot, has_more);
+                        self.waiting.late.note(&block, &effects.transfers, effects.late);
                         self.chain(header.ledger).transfers.insert(header.height, effects.transfers);
-                        self.waiting.late.note(header, effects.late);
                         self.waiting.push(*block);
                     }
                     Event::Outdated => bail!("a block has changed since it was read, so it is read again"),

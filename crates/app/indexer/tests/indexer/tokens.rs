@@ -67,7 +67,7 @@ pub(crate) fn serve(module: &mut RpcModule<Mutex<Chains>>) {
             let is_later =
                 parameters.sequence().next::<U256>().is_ok_and(|number| number > 2 + eth.extra_blocks);
             let bundle = eth.later.or(eth.settled_late).filter(|_| is_later).or(eth.bundle);
-            let transaction = json!({ "hash": B256::ZERO, "bundleId": bundle });
+            let transaction = json!({ "hash": B256::ZERO, "bundleId": bundle, "from": ALICE });
             match method {
                 "eth_getBlockByNumber" if is_behind => Ok(Value::Null),
                 "eth_getBlockByNumber" if eth.are_first_pruned && !is_later => {
@@ -296,6 +296,33 @@ async fn a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it
     stage.gateway.chains().land(&[]);
     stage.caught_up(0).await;
     assert_eq!(stage.history(ALICE).await, [&bought, &single].map(|it| stage.id(it)), "the part ran last");
+}
+
+/// Its `eth_` blocks name her for whatever ran ahead, so only the signed ones tell that it was no single of hers.
+#[tokio::test]
+async fn a_late_part_keeps_its_place_unless_a_single_of_its_accounts_ran_ahead() {
+    let ledger = Name::new("rollup");
+    let call = |from, to| Step::call(ledger, from, to, &[1][..]);
+    let [mut bought, mut quick] = [1, 2].map(|amount| payment(ALICE, amount));
+    bought.steps.push(call(ALICE, SELLER));
+    quick.steps = vec![Step::transfer(MONEY, BOB, BOB, 1), call(BOB, BOB)];
+    let strangers = Bundle { steps: vec![call(BOB, BOB)], ..payment(BOB, 1) };
+    for passer in [&strangers, &quick] {
+        let stage = Stage::new().await;
+        stage.gateway.chains().add_ledger(ledger, kind::EVM);
+        let [bundle, settled_late] = [passer, &bought].map(|it| Some(stage.id(it)));
+        let logs = vec![log("Unknown()", &[], &[])];
+        stage.gateway.chains().eth = Eth { bundle, settled_late, extra_blocks: 1, logs, ..Eth::default() };
+        for landed in [&[&bought][..], &[passer], &[], &[]] {
+            stage.gateway.chains().land(landed);
+        }
+        stage.caught_up(0).await;
+        let feed = stage.ask(GetFeed::default()).await.value.entries;
+        assert_eq!(
+            Vec::from_iter(feed.iter().map(|it| it.bundle.id)),
+            [&bought, passer].map(|it| stage.id(it))
+        );
+    }
 }
 
 #[tokio::test]
