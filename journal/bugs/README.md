@@ -383,5 +383,6 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [No round fits in a slot](885-no-round-fits-in-a-slot.md)
 - [After a restore, viem heard nothing until the chain was as long as before](1041-viem-was-deaf-after-a-restore.md)
 - [A restore brought a ledger back, and the index stopped for good](1043-a-leaver-came-back-and-the-index-stopped.md)
+- [Beside one slow ledger, the whole index lagged by up to 6 s](1080-the-index-lagged-beside-a-slow-ledger.md)
 - [Opening balances with other line ends were refused](1044-balances-with-other-line-ends.md)
 - [A stranger can fill a ledger's state, and shares by signer would not stop that](965-shares-by-signer.md)

@@ -21,7 +21,7 @@ The bundle stops before anything else that names one of its accounts, which is w
 
 **Measured.** On real processes, the builder was paused twelve times amid one payer's bundles, while three of its singles landed. Before the fix, the history differed from the `eth_` blocks around two of those pauses. With it, all of about 280 entries agreed. That is one run each.
 
-**Cost.** After such an outage the index reads further ahead, and waits up to 5 s for that. The bundle's `timeMs` is older than those of the entries before it.
+**Cost.** After such an outage the index reads further ahead, and waits up to 5 s for that. At first it [waited far too often](1080-the-index-lagged-beside-a-slow-ledger.md). The bundle's `timeMs` is older than those of the entries before it.
 
 **What is left.** The index cannot tell whether the other ledger settled late too, so it takes any later transaction of those accounts there for a circle. It reads no `eth_` block of a ledger that imported a genesis, and its reserve does not keep which parts were late.
 
