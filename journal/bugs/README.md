@@ -381,6 +381,7 @@ These come from separate reviews of each part of `bc5612f`, and from an independ
 - [A full machine carries less since rounds overlap](934-a-full-machine-carries-less.md)
 - [A far builder group passed its oldest bundles over](1020-a-far-builder-passed-bundles-over.md)
 - [No round fits in a slot](885-no-round-fits-in-a-slot.md)
+- [The feed sold a seat again before its return](1084-a-seat-was-sold-before-its-return.md)
 - [After a restore, viem heard nothing until the chain was as long as before](1041-viem-was-deaf-after-a-restore.md)
 - [A restore brought a ledger back, and the index stopped for good](1043-a-leaver-came-back-and-the-index-stopped.md)
 - [Beside one slow ledger, the whole index lagged by up to 6 s](1080-the-index-lagged-beside-a-slow-ledger.md)

@@ -10,7 +10,7 @@
 second, and sends a single on E in the fifth. P puts the bundle before the spending. "Newest first" puts the spending before the single. E's order of running puts the single before the bundle.
 That is a circle, so one of the three must go. The signed blocks' order keeps the first two, and a single passes an open part only if both succeed in either order.
 
-**Fix.** The index already reads `eth_` blocks until it finds a part's logs, so it knows which singles ran ahead. It stores the blocks in between in one cut, and moves the bundle back in that (`late.rs`).
+**An attempt, which was taken back.** The index already reads `eth_` blocks until it finds a part's logs, so it knows which singles ran ahead. It stores the blocks in between in one cut, and moves the bundle back in that (`late.rs`).
 The bundle stops before anything else that names one of its accounts, which is where a circle can begin.
 
 | other ways, only reasoned | why not |
@@ -23,6 +23,7 @@ The bundle stops before anything else that names one of its accounts, which is w
 
 **Cost.** After such an outage the index reads further ahead, and waits up to 5 s for that. At first it [waited far too often](1080-the-index-lagged-beside-a-slow-ledger.md). The bundle's `timeMs` is older than those of the entries before it.
 
-**What is left.** The index cannot tell whether the other ledger settled late too, so it takes any later transaction of those accounts there for a circle. It reads no `eth_` block of a ledger that imported a genesis, and its reserve does not keep which parts were late.
+**Why it was taken back.** An independent test found [a worse misorder](1084-a-seat-was-sold-before-its-return.md). [The patch](history-order-on-evm-ledgers.patch) puts the attempt back.
+A next one could let only the singles of the late ledger pass the bundle. That would seldom help, since a busy ledger beside it always has something in between.
 
-**Tests.** `a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it`, `a_late_part_moves_past_many_slots_but_not_past_what_its_accounts_did_on_its_other_ledger`.
+**Test.** `a_part_that_stayed_open_is_listed_after_the_single_that_ran_ahead_of_it` is an expected failure.

@@ -68,6 +68,7 @@ Each is true of the build that it names. [Performance](../../docs/performance.md
 - [A review of the checks that changed for overlapping rounds](review-of-checks-changed-for-overlapping-rounds.md)
 - [The weakened checks, and what became of them](the-weakened-checks.md)
 - [A review of the checks that changed for the later fixes of 0.5.0](review-of-checks-changed-for-the-later-fixes.md)
+- [Independent tests of overlapping rounds, and of the later fixes](independent-tests-of-overlapping-rounds.md)
 - [An independent test of rounds](independent-check-of-rounds.md)
 - [An independent test of early singles](independent-test-of-early-singles.md)
 - [An independent test of sheets, the shorter records and the upgrade](independent-test-of-storage-and-the-upgrade.md)

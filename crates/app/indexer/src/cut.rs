@@ -2,12 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
 
 use hashbrown::{HashMap, HashSet};
 use sb_protocol::{Block, BundleId, CheckedBundle, Departures, Name, SignedHeader};
-
-use crate::late::Late;
 
 /// The bundles with a part in `block`, in the order in which they ran.
 pub(crate) fn parts(block: &Block) -> impl Iterator<Item = &Arc<CheckedBundle>> {
@@ -24,7 +21,6 @@ pub(crate) struct Waiting {
     pub(crate) departures: Departures,
     /// Nor any that has not been read of a ledger that has stalled.
     pub(crate) stalled: BTreeSet<Name>,
-    pub(crate) late: Late,
 }
 
 /// Bundles of one waiting block, whose parts on another ledger have not been read.
@@ -63,16 +59,11 @@ impl Waiting {
 
     /// Takes out the blocks up to a `last_slot` that can be stored, and those that they need. That slot is chosen given
     /// how many blocks of each ledger could be.
-    pub(crate) fn cut(&mut self, now: Instant, last_slot: impl FnOnce(&BTreeMap<Name, usize>) -> u64) -> Cut {
+    pub(crate) fn cut(&mut self, last_slot: impl FnOnce(&BTreeMap<Name, usize>) -> u64) -> Cut {
         let mut missing = BTreeMap::new();
         let needs = self.needs(&mut missing);
         let ready = self.greatest_cut(&needs);
-        let ready_slot = |ledger, height| {
-            let mut headers = self.chains.get(&ledger)?.range(..ready[&ledger]).map(|it| &it.seal.header);
-            headers.find(|it| it.height == height).map(|it| it.slot)
-        };
-        let last_slot = self.late.last_slot(last_slot(&ready), ready_slot, now);
-        let taken = self.least_cut(&needs, &ready, last_slot);
+        let taken = self.least_cut(&needs, &ready, last_slot(&ready));
         let stuck =
             ready.iter().map(|(&name, count)| (name, (self.chains[&name].len() - count) as u64)).collect();
 

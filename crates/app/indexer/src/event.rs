@@ -3,13 +3,13 @@
 use sb_protocol::{Block, Name, Network};
 
 use crate::api::{Alarm, Split};
-use crate::transfers::Effects;
+use crate::standards::Transfer;
 
 pub(crate) enum Event {
     /// With `has_more`, its ledger has sealed a later one.
     Block {
         block: Box<Block>,
-        effects: Effects,
+        transfers: Vec<Transfer>,
         has_more: bool,
     },
     /// A block that has been read, and is not stored so far, is no longer as it was.

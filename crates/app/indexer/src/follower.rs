@@ -17,7 +17,6 @@ use crate::inquiry;
 use crate::shared::{AT_ONCE, Shared, patience_after};
 use crate::source::{Fetched, RETRY_AFTER, Source};
 use crate::standards::Transfer;
-use crate::transfers::Effects;
 use crate::unpinned::{self, Unpinned};
 
 /// A follower that has had no room for so long begins to fill the reserve.
@@ -68,12 +67,12 @@ impl Follower {
                 }
             };
             match event {
-                Ok(Event::Block { block, effects, has_more }) => {
+                Ok(Event::Block { block, transfers, has_more }) => {
                     (failures, inquirer) = (0, JoinSet::new());
                     shared.troubles().remove(&ledger);
                     self.tip = Tip { ledger, height: block.seal.header.height, hash: block.seal.hash };
                     unpinned::advance(&mut self.unpinned, &block);
-                    let _ = self.events.send(Event::Block { block, effects, has_more });
+                    let _ = self.events.send(Event::Block { block, transfers, has_more });
                 }
                 Ok(alarm) => return drop(self.events.send(alarm)),
                 Err(error) => {
@@ -132,9 +131,9 @@ impl Follower {
         }
         let (block, has_more) =
             (checked.blocks.pop_front().expect("one has been read"), checked.sealed > height);
-        let effects = match checked.transfers.take() {
-            Some(transfers) => Effects { transfers, ..Effects::default() },
-            None => self.source.effects(&block, checked.sealed, patience).await?,
+        let transfers = match checked.transfers.take() {
+            Some(transfers) => transfers,
+            None => self.source.transfers(&block, checked.sealed, patience).await?,
         };
         if !has_more {
             *filler = JoinSet::new();
@@ -142,7 +141,7 @@ impl Follower {
             reserve.forget_below(ledger, after.saturating_sub(STILL_RESERVED))?;
             reserve.forget_from(ledger, height + 1)?;
         }
-        Ok(Event::Block { block, effects, has_more })
+        Ok(Event::Block { block, transfers, has_more })
     }
 
     /// The next block, with those after it that have arrived too. Or else a block before them that has been replaced.

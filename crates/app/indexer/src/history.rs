@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use hashbrown::{HashMap, HashSet};
 use rusqlite::{Connection, params};
-use sb_protocol::{Address, BundleId, Name, Network, wire};
+use sb_protocol::{Address, Block, BundleId, Name, Network, wire};
 
 use crate::database::{self, execute};
 use crate::feed::{self, Changes};
-use crate::order::Placed;
+use crate::order::{Placed, as_they_ran};
 use crate::sales;
 use crate::standards::Transfer;
 
@@ -17,7 +17,7 @@ use crate::standards::Transfer;
 pub(crate) fn store(
     database: &Connection,
     network: &Network,
-    order: Vec<Placed>,
+    blocks: &[Block],
     transfers: &[Transfer],
     changes: &Changes,
     split: &HashSet<BundleId>,
@@ -27,7 +27,7 @@ pub(crate) fn store(
     let mut parties = Vec::new();
     let mut named_in_logs = HashMap::<BundleId, Vec<Address>>::new();
     transfers.iter().for_each(|it| named_in_logs.entry(it.bundle).or_default().extend([it.from, it.to]));
-    for Placed { bundle: part, places } in order {
+    for Placed { bundle: part, places } in as_they_ran(blocks) {
         let heights: BTreeMap<Name, u64> = places.iter().map(|(it, _)| (it.ledger, it.height)).collect();
         let Some((header, _)) = places.last().filter(|_| !split.contains(&part.id)) else { continue };
         let (steps, time_ms) = (&part.bundle.steps, header.start_ms(network.slot_ms));

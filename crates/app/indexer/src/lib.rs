@@ -26,7 +26,6 @@ mod follower;
 mod history;
 mod holdings;
 mod inquiry;
-mod late;
 mod leavers;
 mod log;
 mod monitor;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use sb_protocol::Name;
 
 /// For how long the others wait for a ledger that is behind, and is not catching up.
-pub(crate) const GRACE: Duration = Duration::from_secs(5);
+const GRACE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Pace(BTreeMap<Name, Progress>);

@@ -12,7 +12,8 @@ use tokio::{task::JoinSet, time::sleep};
 
 use crate::cut::parts;
 use crate::shared::{AT_ONCE, Shared, patience_after};
-use crate::transfers::{Effects, TransferReader};
+use crate::standards::Transfer;
+use crate::transfers::TransferReader;
 
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -109,16 +110,16 @@ impl Source {
         self.network.ledger(self.ledger).is_some_and(|it| it.kind == kind::EVM)
     }
 
-    pub(crate) async fn effects(
+    pub(crate) async fn transfers(
         &mut self,
         block: &Block,
         sealed: u64,
         patience: Duration,
-    ) -> Result<Effects> {
+    ) -> Result<Vec<Transfer>> {
         if self.is_evm() && self.shared.files.has_shop(self.ledger)? {
             self.logs.read(block, sealed, patience).await
         } else {
-            Ok(Effects::default())
+            Ok(Vec::new())
         }
     }
 
@@ -146,7 +147,7 @@ impl Source {
         let sealed = self.sealed_by(height).await?;
         match self.next_block(height, sealed, patience).await? {
             Fetched::Block(block) => {
-                let Effects { transfers, .. } = self.effects(&block, sealed, patience).await?;
+                let transfers = self.transfers(&block, sealed, patience).await?;
                 self.shared.reserve.put(&block, &transfers).map(|()| height)
             }
             Fetched::Pruned => Ok(height),

@@ -21,7 +21,6 @@ use serde_json::json;
 
 use crate::cut::parts;
 use crate::inquiry::still_holds;
-use crate::late::{LatePart, named_in};
 use crate::shared::{AT_ONCE, Shared};
 use crate::standards::{self, TOPICS, Transfer};
 
@@ -29,22 +28,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// The code of an error that says that a block is pruned.
 const PRUNED: i32 = 4444;
 
-/// Each bundle of one `eth_` block.
-type ByBundle = HashMap<BundleId, Ran>;
-
-#[derive(Default)]
-struct Ran {
-    transfers: Vec<Transfer>,
-    /// The senders and receivers of its transactions.
-    accounts: Vec<Address>,
-}
-
-/// What the `eth_` blocks tell of a signed block.
-#[derive(Default)]
-pub(crate) struct Effects {
-    pub(crate) transfers: Vec<Transfer>,
-    pub(crate) late: Vec<LatePart>,
-}
+/// Those of each bundle in one `eth_` block. A bundle without any has an entry too.
+type ByBundle = HashMap<BundleId, Vec<Transfer>>;
 
 pub(crate) struct TransferReader {
     shared: Arc<Shared>,
@@ -54,8 +39,6 @@ pub(crate) struct TransferReader {
     gateways_left: usize,
     /// The `eth_` blocks that were read last, by their numbers.
     read: BTreeMap<u64, ByBundle>,
-    /// The parts that were found in `eth_` blocks after their own, each with that block's number.
-    found_parts: HashMap<BundleId, u64>,
 }
 
 #[derive(Deserialize)]
@@ -69,8 +52,6 @@ struct EthBlock {
 struct Transaction {
     hash: B256,
     bundle_id: BundleId,
-    from: Address,
-    to: Option<Address>,
 }
 
 #[derive(Deserialize)]
@@ -90,29 +71,25 @@ struct Log {
 
 impl TransferReader {
     pub(crate) fn new(shared: Arc<Shared>, ledger: Name) -> Self {
-        Self {
-            shared,
-            ledger,
-            connection: None,
-            gateways_left: 0,
-            read: BTreeMap::new(),
-            found_parts: HashMap::new(),
-        }
+        Self { shared, ledger, connection: None, gateways_left: 0, read: BTreeMap::new() }
     }
 
     /// The transfers that the singles and parts of `block` have made. Its ledger has `sealed` so many blocks at least.
-    pub(crate) async fn read(&mut self, block: &Block, sealed: u64, patience: Duration) -> Result<Effects> {
+    pub(crate) async fn read(
+        &mut self,
+        block: &Block,
+        sealed: u64,
+        patience: Duration,
+    ) -> Result<Vec<Transfer>> {
         self.search(block, sealed, patience).await.inspect_err(|_| self.read.clear())
     }
 
-    async fn search(&mut self, block: &Block, mut sealed: u64, patience: Duration) -> Result<Effects> {
+    async fn search(&mut self, block: &Block, mut sealed: u64, patience: Duration) -> Result<Vec<Transfer>> {
         let reader = &self.shared.client.clone().with_patience(patience);
         let (ledger, height) = (self.ledger, block.seal.header.height);
         let mut wanted: HashSet<_> = parts(block).map(|part| part.id).collect();
         let (mut number, mut transfers) = (height + u64::from(block.own.is_empty()), Vec::new());
         let (mut due_below, mut last_possible) = (0, None);
-        let (mut late, mut ran_ahead) = (Vec::new(), HashMap::new());
-        self.found_parts.retain(|_, &mut found_in| found_in > height);
         self.read = self.read.split_off(&number);
         // A restore ends the connection, and may have replaced what was read ahead on it.
         if !self.connection.as_ref().is_some_and(Connection::is_open) {
@@ -143,21 +120,10 @@ impl TransferReader {
                 tokio::time::sleep(ASK_AGAIN_AFTER).await;
                 continue;
             };
-            for part in parts(block) {
-                let Some(ran) = found.get(&part.id).filter(|_| wanted.remove(&part.id)) else { continue };
-                transfers.extend(&ran.transfers);
-                late.extend(LatePart::new(part, &ran.transfers, &ran_ahead));
-                self.found_parts.extend((number > height).then_some((part.id, number)));
-            }
-            if number > height && !wanted.is_empty() {
-                for (_, ran) in found.iter().filter(|(id, _)| !self.found_parts.contains_key(*id)) {
-                    let accounts = ran.accounts.iter().copied().chain(named_in(&ran.transfers));
-                    ran_ahead.extend(accounts.map(|account| (account, number)));
-                }
-            }
+            transfers.extend(found.iter().filter(|(id, _)| wanted.remove(*id)).flat_map(|(_, made)| made));
             number += 1;
         }
-        Ok(Effects { transfers, late })
+        Ok(transfers)
     }
 
     /// Reads the block with the `first` number, if there is one so far, and some that follow it up to the `sealed` one.
@@ -212,15 +178,12 @@ async fn fetch(
         }
         logs => logs?,
     };
-    let mut found = ByBundle::new();
-    for &Transaction { bundle_id, from, to, .. } in &transactions {
-        found.entry(bundle_id).or_default().accounts.extend([from].into_iter().chain(to));
-    }
+    let mut found: ByBundle = transactions.iter().map(|it| (it.bundle_id, Vec::new())).collect();
     for log in logs {
         let transaction = transactions.get(log.transaction_index.saturating_to::<usize>());
         let bundle =
             transaction.filter(|_| log.block_hash == hash).context("a log is of another block")?.bundle_id;
-        found.entry(bundle).or_default().transfers.extend(log.transfers(bundle, ledger));
+        found.entry(bundle).or_default().extend(log.transfers(bundle, ledger));
     }
     Ok(Some(found))
 }

@@ -22,7 +22,7 @@ use crate::pace::Pace;
 use crate::shared::{Shared, patience_after};
 use crate::source::Source;
 use crate::standards::Transfer;
-use crate::{database, history, inquiry, leavers, log, order, rewind, sales, schema, tokens};
+use crate::{database, history, inquiry, leavers, log, rewind, sales, schema, tokens};
 
 /// The subject of the troubles that are no ledger's.
 pub(crate) const ITSELF: Name = Name::new("indexer");
@@ -103,11 +103,10 @@ impl Writer<'_> {
                 match event {
                     Event::Block { block, .. }
                         if self.waiting.stalled.contains(&block.seal.header.ledger) => {}
-                    Event::Block { block, effects, has_more } => {
+                    Event::Block { block, transfers, has_more } => {
                         let header = &block.seal.header;
                         self.pace.note(header.ledger, header.slot, has_more);
-                        self.waiting.late.note(&block, &effects.transfers, effects.late);
-                        self.chain(header.ledger).transfers.insert(header.height, effects.transfers);
+                        self.chain(header.ledger).transfers.insert(header.height, transfers);
                         self.waiting.push(*block);
                     }
                     Event::Outdated => bail!("a block has changed since it was read, so it is read again"),
@@ -138,8 +137,7 @@ impl Writer<'_> {
                     }
                 }
             }
-            let (now, room) = (Instant::now(), self.room());
-            let cut = self.waiting.cut(now, |ready| self.pace.last_slot(ready, room, now));
+            let cut = self.waiting.cut(|ready| self.pace.last_slot(ready, self.window, Instant::now()));
             self.read_ahead(&cut);
             cut.missing.into_iter().for_each(|(ledger, missing)| self.inquire(ledger, missing));
             if !cut.blocks.is_empty() {
@@ -279,13 +277,8 @@ impl Writer<'_> {
             self.chain(header.ledger).height = header.height;
         }
         for chain in self.chains.values() {
-            chain.room.send_replace(Room { after: chain.height, blocks: self.room() });
+            chain.room.send_replace(Room { after: chain.height, blocks: self.window });
         }
-    }
-
-    /// How many blocks of each ledger may wait.
-    fn room(&self) -> u64 {
-        MAX_WINDOW.min(self.window + self.waiting.late.reach())
     }
 
     fn inquire(&mut self, ledger: Name, missing: Missing) {
@@ -317,8 +310,7 @@ impl Writer<'_> {
                 coverage::note_stalled(&database, ledger, height)?;
             }
             let changes = self.replayer.store(&database, &self.shared.opening, &self.network, blocks)?;
-            let order = self.waiting.late.reorder(blocks, order::as_they_ran(blocks));
-            history::store(&database, &self.network, order, &transfers, &changes, &self.waiting.split)?;
+            history::store(&database, &self.network, blocks, &transfers, &changes, &self.waiting.split)?;
             blocks.iter().try_for_each(|block| database::advance(&database, block))
         })?;
         leavers::raise_splits(&database, &self.network, blocks)?;
