@@ -6,4 +6,4 @@
 
 **Fix.** The attempt is taken back, since 145 misorders only a single against a bundle that was still undecided.
 
-**Test.** `a_bundle_that_an_evm_ledger_ran_late_keeps_its_place_on_its_other_ledger`. The attempt's own test asserted the opposite order of that scene.
+**Test.** `a_bundle_that_an_evm_ledger_ran_late_keeps_its_place_on_its_other_ledger`. The attempt's own test asserted the opposite order of that scene. The scripts that showed this and 1080 pass on real processes.
